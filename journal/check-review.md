@@ -442,10 +442,10 @@ Their simulations had been shortened after 3 of 1,200 failed. The first version 
 
 | Seeds | Cause | Outcome |
 |---|---|---|
-| 2 | A verdict came after the last slot, when the script had stopped the chain. The relay rightly doubted its clock | The script was wrong. The chain now goes on, the slow simulations are back, and no excuse was added |
+| 2 | A verdict came after the last slot, when the script had stopped the chain. The relay rightly doubted its clock | The script was wrong. The chain now goes on, the slow simulations are back, and no excuse was added. That left no seed in which the chain stops during a pledge, so every other thousand now plays the earlier script |
 | 3 floods | The honest bid's own run, slowed by the others, used up most of the 1.2 s. In one, 11 blocks ran on a simulator that carries 4 | Floods keep simulations of up to 100 ms, so `fair` is not shown for slower ones |
 | 1 flood | A believed bid waited 1.7 s behind higher invalid ones, since it is passed over only after three blocks' time | The same |
-| 1 | A late proof of a date's winner | [Not explained](unexplained.md) |
+| 1 | A late proof of a date's winner | [Fixed](bugs/notices-cost-a-date.md) |
 
 ### As strict
 

@@ -12,13 +12,10 @@ None of these has a test yet. Most were on cores that other work had filled, whi
 | The same seed, on five relays and three busy cores | A wiped relay started on a failing disk, and still refused connections 450 ms after that was mended, where 400 are allowed. It tries its disk every 250 ms, and must then finish starting. That may be the row above's bid with no answer too. Also 17 of 946 headers were refused or took over 200 ms |
 | `replacing`, seed 71, on 40 relays and a busy host | At 89681edb one slot of ten was unsold. At fcfb7b60 the run was void, with 11 deliveries over 1 s and 298 of 4,057 headers refused |
 
-One of 1,400 collateral seeds broke `available`: 250000000415, at 8233595f with the [slow simulators](check-review.md#the-collateral-seeds). A far voter had its proof 59 ms after the rest, when the first bid had fallen due, and refused a date whose winner was no bid.
-
 Of 37,000 fresh seeds, 25,500 ran at 9bd3c775 and 11,500 at 8ec93e80. Three failed, and two of those are [explained](bugs/t-spoilt-twin.md). Later commits play them differently, so their passing there shows nothing.
 
 | Seed | Commit | What |
 |---|---|---|
-| 250007116497 | 9bd3c775 | `P9-secured`: collateral was spent again after a roster change and a partition. It looks like the first of [seven breaches](bugs/p9-second-loss.md) that have since been fixed, but was not traced to it |
 
 ## Small faults that a tester found with the manual alone
 

@@ -1,7 +1,7 @@
 # Seven ways to lose two blocks on one collateral
 
 **How it showed.** A second reader (a model) looked for quorums that need not meet, and wrote a story for each in `liens_test.go`. All seven broke `P9-secured`. None was seen on real relays.
-Each needs a block that gets no verdict, and a partition or a lost message that keeps its lien from spreading. No seed had found one, and the simulator's liens had outlasted a wiped disk.
+Each needs a block that gets no verdict, and a partition or a lost message that keeps its lien from spreading. No seed had found one by then, and the simulator's liens had outlasted a wiped disk.
 
 | Breach | Fix |
 |---|---|
@@ -22,3 +22,14 @@ Each needs a block that gets no verdict, and a partition or a lost message that 
 | Every lien is a confirmed write | A further round trip for each block that is signed before its verdict |
 
 **Cost.** Bids wait for the simulator during a change, for about three slots. A block that was pledged just before a change was accepted needed its verdict or a quorum of the new roster, until [K20](k20-pledge-at-a-change.md) was fixed.
+
+## Seed 250007116497
+
+At 9bd3c775 this seed lost blocks in slots 2 and 16, with two changes of roster between. Its partition played no part. The second pledge was held by the two new voters, and each lacked the lien for its own reason.
+
+| Voter | Why it had no lien |
+|---|---|
+| The first change's | That change was agreed at 1.20 s and the lien taken at 2.44 s, which is the first breach above |
+| The second change's | The simulator of that commit handed no liens to a new voter at all. A real one would have had this lien from its refill, and refused the pledge |
+
+`TestCollateralIsSpentOnceThoughTwoChangesReplaceAQuorum` tells it as a story. That breaks `P9-secured` at 9bd3c775, and passes now.

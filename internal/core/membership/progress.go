@@ -190,7 +190,11 @@ func (l *Epochs) candidateNote(now node.Time, latest, c *epoch) string {
 	if c.node != nil && c.node.Ready(now) != nil {
 		return fmt.Sprintf("version %d (%v) waits for a quorum of its own voters to run it", c.Version, c.Fingerprint)
 	}
-	return fmt.Sprintf("version %d (%v) waits for a quorum of the present voters to run `tollgate roster approve`", c.Version, c.Fingerprint)
+	note := fmt.Sprintf("version %d (%v) waits for a quorum of the present voters to run `tollgate roster approve`", c.Version, c.Fingerprint)
+	if latest.Paxos.Begun() {
+		note += ", and for any pledged bid's slot to end"
+	}
+	return note
 }
 
 // waiting returns the newest roster in force under which this voter waits for others or an operator, if any.

@@ -162,7 +162,7 @@ func (w *world) runChaos() {
 	for slot := auction.Slot(1); slot <= last; slot++ {
 		w.planSlot(slot)
 	}
-	if w.pledges { // a slow verdict may outlast the slot, and a relay rightly doubts its clock if the chain has stopped
+	if w.chainGoesOn {
 		w.at(w.slotStart(last+1)-staleLimit, func() { w.open(last + 1) })
 	}
 	end := w.slotStart(last) + 1200*ms

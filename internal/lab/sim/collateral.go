@@ -23,6 +23,8 @@ const (
 const (
 	// Seeds from pledgingFrom up to replacingFrom have collateral, and so do those as far beyond each other range's start.
 	pledgingFrom = replacingFrom / 2
+	// In every other run of this many, the chain stops while bids are pledged. In the rest simulators are slower.
+	stoppingFrom = 1000
 	// withdrawnBy is how long a steady network may serve a pledge that has no verdict.
 	withdrawnBy = collateral.Patience + time.Second
 	// tableWrite is how long a quorum takes to confirm a write, on links of full length.

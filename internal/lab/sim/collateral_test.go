@@ -225,13 +225,26 @@ func TestABlockKnownOnlyByItsStagedCopyTakesALienAfterEveryRelayRestarts(t *test
 	})
 }
 
+// No slot opens after the first, so the pledge's slot never leaves the window while the chain is stopped.
+func TestCollateralIsSpentOnceThoughTheChainStopsDuringAPledge(t *testing.T) {
+	tellOfThree(t, func(s story) {
+		key := s.open(1)
+		s.runUntil(s.slotStart(1) - 500*ms)
+		s.deliver(s.signPledge(key, s.relays[1]), s.relays[0], false)
+		s.pester(isVoter, key, withdrawnBy)
+		s.runUntil(s.slotStart(5))
+		s.partition(only(s.relays[2], s.relays[4]), time.Minute)
+		s.spendAgain(7, s.relays[4])
+	})
+}
+
 func TestSeedsWithCollateral(t *testing.T) {
 	sideBySide(t)
 	counts := map[string]int{}
 	const released = "collateral: an invalid block is released"
 	// Any change to the core changes which seeds get that far.
 	for from := uint64(0); from < 100 && counts[released] == 0; from += 10 {
-		for _, first := range []uint64{pledgingFrom + from, replacingFrom + pledgingFrom + from} {
+		for _, first := range []uint64{pledgingFrom + from, replacingFrom + pledgingFrom + from, pledgingFrom + stoppingFrom + from, replacingFrom + pledgingFrom + stoppingFrom + from} {
 			Sweep(t.Context(), first, first+10, 1, 2, func(r Result) {
 				assert.Empty(t, r.Violations, "seed %d", r.Seed)
 				for what, count := range r.Counts {

@@ -14,8 +14,10 @@ import (
 // In these stories a builder tries to lose two blocks on one collateral, and no simulator gives a verdict on either.
 
 // tellOfThree has three regions of one voter, relays 0, 2 and 4. Relay 1 follows, and 5 is a spare.
-func tellOfThree(t *testing.T, script func(story)) {
-	small := shape{slotDuration: 6 * time.Second, linkPercent: 50}
+func tellOfThree(t *testing.T, script func(story)) { tellOfThreeOn(t, shape{}, script) }
+
+func tellOfThreeOn(t *testing.T, small shape, script func(story)) {
+	small.slotDuration, small.linkPercent = 6*time.Second, 50
 	for site := range 3 {
 		small.regions = append(small.regions, region{site: site, voters: 1, followers: 1})
 	}

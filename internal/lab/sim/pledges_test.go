@@ -9,10 +9,11 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
-// In these stories relay 5 is to take the seat of relay 4, while a builder bids on its collateral.
+// In these stories the roster changes while a builder bids on its collateral.
 
 func (s story) prepareChange() *membership.File {
 	next := s.successor(0, 2, 5)
@@ -117,5 +118,30 @@ func TestPledgesResumeOnceAChangeIsGivenUp(t *testing.T) {
 		s.runFor(staleLimit)
 		s.serves(s.relays[4], b)
 		require.Same(t, first, s.latestRoster().File)
+	})
+}
+
+// The builder tries in every slot, from just after the first change is agreed. The last quorum has no voter of the first roster.
+func TestCollateralIsSpentOnceThoughTwoChangesReplaceAQuorum(t *testing.T) {
+	tellOfThreeOn(t, shape{repairs: true}, func(s story) {
+		try := func() {
+			slot := s.slotOnSale(s.now)
+			key := s.open(slot)
+			s.runUntil(s.slotStart(slot) - 500*ms)
+			b := s.pledge(key, 100, hangs, s.relays[1])
+			s.runUntil(s.slotStart(slot))
+			s.sellIfServed(b, s.relays[1])
+			s.runFor(time.Second)
+		}
+		for _, voters := range [][]roster.RelayID{{1, 2, 4}, {1, 2, 5}} {
+			next := s.successor(voters...)
+			s.installAt(next, voters...)
+			for range 8 {
+				try()
+			}
+			require.Same(t, next, s.rosterOf(s.slotOnSale(s.now)).File)
+		}
+		s.partition(only(s.relays[1], s.relays[5]), time.Minute)
+		s.spendAgain(s.slotOnSale(s.now), s.relays[1])
 	})
 }

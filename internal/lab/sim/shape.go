@@ -19,6 +19,8 @@ var kestrelRoundTrips = [5][5]int{
 
 // shape is what stays fixed for a run.
 type shape struct {
+	// chainGoesOn opens a slot after the last, for verdicts that outlast it. A relay rightly doubts its clock if the chain has stopped.
+	chainGoesOn  bool
 	regions      []region
 	slotDuration time.Duration
 	// linkPercent scales the round trips between regions.
