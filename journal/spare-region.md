@@ -22,6 +22,9 @@ The limit is a mean delay of 9 ms, and 25 more for each MB. That lies between [s
 
 At first a slow disk's delays counted as queueing even for bids of 10 KB, so random faults turned spares off just when they were needed. A bid now counts for at most 200 ms a MB.
 
+A region that was raced for its slow disk also counted as the spare, so a second fault made bids wait, and [a slot went unsold](selling.md). Small bids now go to four prompt regions.
+With one near disk slow and us-east just killed, a simulated bid from eu-west is saved in 212 ms, where it took 397. A healthy network sends no more.
+
 A stripe goes to the farthest region first, which at first was the spare. It now goes there last.
 
 ## As built

@@ -14,9 +14,12 @@ import (
 // majority of regions, as farther ones would not get it stored any sooner. A region that has slow
 // disks or has gone quiet gets its copy, and so its chance to catch up, but is raced by the next.
 func (r *Replicator) Choose(slot auction.Slot) (holders placement.Placement) {
-	prompt, least := 0, r.Roster.Majority()
+	prompt, least, leastPrompt := 0, r.Roster.Majority(), r.Roster.Majority()
 	if r.sendsSpare() {
 		least++
+	}
+	if r.room == message.Ample { // a region that is behind then does not count as the spare
+		leastPrompt++
 	}
 	for _, region := range r.Peers.Nearest(r.Now) {
 		able, _ := r.Peers.PromptFirst(r.candidates(region, slot, r.Self.Region), message.Prompt, r.Now)
@@ -28,15 +31,17 @@ func (r *Replicator) Choose(slot auction.Slot) (holders placement.Placement) {
 		if holders = append(holders, able[:copies]); ahead >= copies && !r.Peers.Quiet(region, r.Now) {
 			prompt++
 		}
-		if prompt >= r.Roster.Majority() && len(holders) >= least {
-			if last := len(holders) - 1; prompt > r.Roster.Majority() { // the second group is served last
-				return slices.Concat(holders[:1], holders[last:], holders[1:last])
-			}
-			return holders
+		if prompt >= leastPrompt && len(holders) >= least {
+			break
 		}
 	}
-	// If most are behind, more copies would make it worse.
-	return holders[:min(len(holders), r.Roster.Majority())]
+	switch last := len(holders) - 1; {
+	case prompt < r.Roster.Majority(): // if most are behind, more copies would make it worse
+		return holders[:min(len(holders), r.Roster.Majority())]
+	case prompt > r.Roster.Majority(): // the second group is served last
+		return slices.Concat(holders[:1], holders[last:], holders[1:last])
+	}
+	return holders
 }
 
 // sendsSpare reports whether bids go to one more region than they need, so that none waits for a region's death to be noticed.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -12,5 +13,20 @@ func TestNoBidWaitsForARegionsDeathToBeNoticed(t *testing.T) {
 		s.killAll(in(usEast))
 		b := s.save(key, 1_000_000, euWest)
 		require.Less(t, b.ackedAt-b.offeredAt, 200*ms, "us-west is 125 ms away")
+	})
+}
+
+func TestASlowDiskDoesNotUseUpTheSpareRegion(t *testing.T) {
+	tell(t, func(s story) {
+		key := s.bidEarly().Key
+		for _, r := range s.voters(euNorth) {
+			s.slowDisk(r, longestFault)
+			r.disk.syncTime = 400 * ms
+		}
+		s.save(key, 2000, euWest)
+		s.runFor(time.Second) // its peers hear that it is slow
+		s.killAll(in(usEast))
+		b := s.save(key, 1_000_000, euWest)
+		require.Less(t, b.ackedAt-b.offeredAt, 230*ms, "tokyo is 175 ms away")
 	})
 }
