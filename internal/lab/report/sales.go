@@ -17,8 +17,10 @@ type Sales struct {
 	Sold   int      `json:"sold"`
 	Unsold []uint64 `json:"unsold"`
 	// NoQuorum counts the other slots that went unsold, because no relay had a quorum as the proposer asked.
-	NoQuorum int      `json:"no_quorum"`
-	Share    *float64 `json:"share"`
+	NoQuorum int `json:"no_quorum"`
+	// NoBid has the other slots that went unsold, because no bid on the proposer's parent was sent in time to be saved.
+	NoBid []uint64 `json:"no_bid"`
+	Share *float64 `json:"share"`
 	// Value is the mean share of the best bid that a slot fetched. An unsold one counts as 0.
 	Value *float64 `json:"value_share"`
 }
@@ -36,6 +38,9 @@ func sales(x *evidence.Index) Sales {
 		})
 		switch {
 		case best == nil || best.Value == (history.Value{}):
+			if sold < 0 && !spoiltByProposer(x, asks) {
+				s.NoBid = append(s.NoBid, first.Slot)
+			}
 		case sold >= 0:
 			s.Sold++
 			fetched += min(asks[sold].Served.Value.Float()/best.Value.Float(), 1)
@@ -71,6 +76,9 @@ func (s Sales) Summary() string {
 	}
 	if len(s.Unsold) > 0 {
 		text += fmt.Sprintf("UNSOLD: %v. ", s.Unsold)
+	}
+	if len(s.NoBid) > 0 {
+		text += fmt.Sprintf("Slots lost with no bid sent in time: %v. ", s.NoBid)
 	}
 	if s.NoQuorum > 0 {
 		text += fmt.Sprintf("Slots lost with no quorum: %d.", s.NoQuorum)

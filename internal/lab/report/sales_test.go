@@ -39,3 +39,11 @@ func TestOnlyTheLackOfAQuorumExcusesAnUnsoldSlot(t *testing.T) {
 		require.Equal(t, c.want, report.Build(h).Sales, name)
 	}
 }
+
+func TestASlotWhoseBidsCameTooLateIsStillReported(t *testing.T) {
+	h := &history.History{Run: ht.Healthy().Run}
+	h.Add(ht.Bid(ht.Call("a", 400, 550, history.OK), 30), ht.Ask(ht.Call("a", 500, 510, history.NoBid), history.Proposer, 0))
+	sales := report.Build(h).Sales
+	require.Equal(t, report.Sales{NoBid: []uint64{ht.Slot}}, sales)
+	require.Contains(t, sales.Summary(), "no bid sent in time")
+}
