@@ -31,7 +31,7 @@ type Admin struct {
 
 // NewAdmin returns a client of the relay with that name and admin_listen address.
 func NewAdmin(name, address string) *Admin {
-	return &Admin{name: name, url: "http://" + address, client: http.Client{Transport: &http.Transport{}, Timeout: adminTimeout}}
+	return &Admin{name: name, url: "http://" + address, client: http.Client{Transport: &http.Transport{DisableCompression: true}, Timeout: adminTimeout}}
 }
 
 // status is the part of /status that the devnet reads.
@@ -99,6 +99,7 @@ func (a *Admin) call(ctx context.Context, method, path string, body []byte) ([]b
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set("Accept", string(metricsFormat)+", */*;q=0.1")
 	response, err := a.client.Do(request)
 	if err != nil {
 		return nil, fmt.Errorf("relay %s: %w", a.name, err)

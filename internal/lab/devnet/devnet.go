@@ -168,7 +168,7 @@ func (d *Devnet) writeFiles() (err error) {
 	sites := each(d.relays, func(r *Relay) site {
 		s := newSite(d.Scenario, r.Relay, d.Dir)
 		s.address = d.shaper.Address(r.ID)
-		if !d.Scenario.HasLinkFaults() && d.Scenario.Network.InterfaceMbit == 0 {
+		if !d.Scenario.SplitsRegions() && d.Scenario.Network.InterfaceMbit == 0 {
 			s.localAddress = r.ports.public // the shaper would pass these packets on untouched
 		}
 		s.settings.Listen, s.settings.PeerListen, s.settings.AdminListen = r.ports.public, r.ports.public, r.ports.admin

@@ -3,17 +3,21 @@ package devnet
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
 	"math"
 	"net/http"
 	"time"
 
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 	"github.com/tollgate-relay/tollgate/internal/ops/metrics"
 )
+
+// metricsFormat costs both ends much less than text, just when a short slot's block is being delivered.
+var metricsFormat = expfmt.NewFormat(expfmt.TypeProtoDelim)
 
 // timings reads the relay's histograms from /metrics.
 func (a *Admin) timings(ctx context.Context) (*history.Timings, error) {
@@ -21,8 +25,7 @@ func (a *Admin) timings(ctx context.Context) (*history.Timings, error) {
 	if err != nil {
 		return nil, err
 	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(bytes.NewReader(page))
+	families, err := readFamilies(page)
 	if err != nil {
 		return nil, err
 	}
@@ -34,6 +37,19 @@ func (a *Admin) timings(ctx context.Context) (*history.Timings, error) {
 		t.Started = history.Time(seconds(start.GetGauge().GetValue()))
 	}
 	return t, nil
+}
+
+func readFamilies(page []byte) (map[string]*dto.MetricFamily, error) {
+	families, decoder := map[string]*dto.MetricFamily{}, expfmt.NewDecoder(bytes.NewReader(page), metricsFormat)
+	for {
+		family := &dto.MetricFamily{}
+		if err := decoder.Decode(family); errors.Is(err, io.EOF) {
+			return families, nil
+		} else if err != nil {
+			return nil, err
+		}
+		families[family.GetName()] = family
+	}
 }
 
 // byLabel converts a family of histograms that has one label.

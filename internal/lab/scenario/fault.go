@@ -90,10 +90,14 @@ func Kinds() []Kind {
 // DestroysData reports whether a relay loses saved bids to the fault.
 func (k Kind) DestroysData() bool { return k == Wipe || k == Corrupt || k == Rollback }
 
-// HasLinkFaults reports whether a link may be cut or degraded during the scenario.
-func (s *Scenario) HasLinkFaults() bool {
+// SplitsRegions reports whether a link inside a region may be cut or degraded during the scenario.
+func (s *Scenario) SplitsRegions() bool {
+	partOfARegion := func(target string) bool {
+		return target != EntryRegion && target != EntryNeighbour && !slices.Contains(s.Network.Regions, target)
+	}
 	return s.RandomFaults.FromSlot > 0 || slices.ContainsFunc(s.Faults, func(f Fault) bool {
-		return f.Kind == Cut || f.Kind == CutOneWay || f.Kind == Degrade
+		onLinks := f.Kind == Cut || f.Kind == CutOneWay || f.Kind == Degrade
+		return onLinks && slices.ContainsFunc(slices.Concat(f.Relays, f.Others), partOfARegion)
 	})
 }
 

@@ -121,3 +121,9 @@ func TestGloasLengthensOnlyTheShortSlotsOfBuiltInScenarios(t *testing.T) {
 		require.Equal(t, want, s.Chain.SlotLength.Duration)
 	}
 }
+
+func TestOnlyALinkFaultOnPartOfARegionSplitsIt(t *testing.T) {
+	for name, splits := range map[string]bool{"default": false, "faults-short": false, "partial-cut": false, "one-lan-link": true, "faults": true} {
+		assert.Equal(t, splits, load(t, name).SplitsRegions(), name)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,9 +34,12 @@ func (a *alarm) set(wait time.Duration) {
 
 // wait returns true when the alarm rings, and false once it is closed.
 func (a *alarm) wait() bool {
-	var rings [8]byte
-	_, err := a.file.Read(rings[:])
-	return err == nil
+	return a.raw.Read(func(fd uintptr) (rang bool) {
+		// A read that Go's scheduler is told of wakes its monitor thread.
+		var rings uint64
+		_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&rings)), unsafe.Sizeof(rings)) //nolint:gosec // for the kernel
+		return errno != unix.EAGAIN
+	}) == nil
 }
 
 func (a *alarm) close() error { return a.file.Close() }
