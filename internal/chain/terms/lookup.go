@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/hedge"
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 )
 
@@ -55,12 +56,21 @@ func (a *Auctions) inherit(t *terms) (confirmed bool) {
 func insist[T any](a *Auctions, t *terms, ask func(context.Context) (*T, error)) (_ *T, answered bool) {
 	for pause := lookupRetry; a.holds(t); pause = min(2*pause, 5*lookupRetry) {
 		// A look-up that one voter refuses, as while a roster changes, may go on to wait out another that is dead.
-		answer, err := hedge.First(context.Background(), []int{1, 2, 3, 4}, lookupOverdue, func(ctx context.Context, _ int) (*T, error) { return ask(ctx) })
+		lookups := []int{1, 2, 3, 4}
+		if t.key.Slot < a.Newest() { // a relay that starts opens these too, but no bid waits for them
+			lookups = lookups[:1]
+		}
+		answer, err := hedge.First(context.Background(), lookups, lookupOverdue, func(ctx context.Context, _ int) (*T, error) {
+			answer, err := ask(ctx)
+			if err != nil && a.holds(t) {
+				wait.For(ctx, pause) // or the next would follow at once
+			}
+			return answer, err
+		})
 		if err == nil {
 			return answer, true
 		}
 		a.logger.Debug("could not read what the proposer asks from a quorum", "slot", t.attributes.Slot, "error", err)
-		time.Sleep(pause)
 	}
 	return nil, false
 }

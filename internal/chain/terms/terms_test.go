@@ -29,7 +29,8 @@ type world struct {
 	unpayable auction.Hash
 	cutOff    atomic.Bool
 	// stuck is how many look-ups are still to wait for a dead voter.
-	stuck atomic.Int32
+	stuck   atomic.Int32
+	lookups atomic.Int32
 	// standsIn is set if what is held was signed for another branch.
 	standsIn bool
 	// asked cannot be had while unfixed is set.
@@ -46,7 +47,7 @@ func (w *world) ParentGasLimit(context.Context, *eth.Attributes) (uint64, error)
 }
 
 func (w *world) Confirm(ctx context.Context, _ auction.Slot, _ auction.PublicKey) (*eth.Registration, error) {
-	if w.stuck.Add(-1) >= 0 {
+	if w.lookups.Add(1); w.stuck.Add(-1) >= 0 {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
@@ -172,6 +173,25 @@ func TestARegistrationThatChangesBindsFromTheNextAuction(t *testing.T) {
 		a.Forget(a.Newest())
 		require.Equal(t, auction.UnknownParent, refusalOf(a, traceFor(attributes, changed)))
 		require.Empty(t, refusalOf(a, traceFor(next, changed)))
+	})
+}
+
+func TestLookUpsThatFailArePaced(t *testing.T) {
+	w := &world{}
+	w.cutOff.Store(true)
+	inAuction(t, w, func(t *testing.T, _ *Auctions) {
+		time.Sleep(3*lookupRetry - time.Millisecond)
+		require.EqualValues(t, 3, w.lookups.Load())
+	})
+}
+
+func TestOnlyTheNewestSlotsLookUpIsRaced(t *testing.T) {
+	w := &world{delay: lookupOverdue * 3 / 2}
+	w.here.Store(&registered)
+	inAuction(t, w, func(t *testing.T, a *Auctions) {
+		a.Open(ethtest.Attributes(network, attributes.Slot-1, auction.Hash{2}, 0).Opening())
+		time.Sleep(w.delay)
+		require.EqualValues(t, 2+1, w.lookups.Load())
 	})
 }
 

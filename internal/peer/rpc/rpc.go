@@ -53,6 +53,7 @@ type Peers interface {
 // Endpoint makes and answers calls.
 type Endpoint struct {
 	transport *transport.Transport
+	repeats   repeats
 
 	mu        sync.Mutex
 	handlers  map[Method]Handler
@@ -119,17 +120,29 @@ func (e *Endpoint) Call(ctx context.Context, to roster.RelayID, method Method, r
 		if e.send(to, m, e.urgency(method)) {
 			wait = bulkRetry
 		}
-		select {
-		case answer := <-answers:
-			if answer.Kind == kindFailure {
-				return nil, &RemoteError{string(answer.body)}
-			}
+		switch answer, answered := e.listen(ctx, to, answers, wait); {
+		case answered && answer.Kind == kindFailure:
+			return nil, &RemoteError{string(answer.body)}
+		case answered:
 			return answer.body, nil
-		case <-ctx.Done():
-		case <-time.After(wait):
 		}
 	}
 	return nil, fmt.Errorf("calling %s on relay %d: %w", method, to, ctx.Err())
+}
+
+// listen waits for the answer to a request that has just been sent, until ctx ends or that is worth repeating.
+func (e *Endpoint) listen(ctx context.Context, to roster.RelayID, answers <-chan message, wait time.Duration) (_ message, answered bool) {
+	for sent, patience := time.Now(), wait; wait > 0; wait = min(e.repeats.take(to, sent, time.Now()), patience) {
+		select {
+		case answer := <-answers:
+			e.repeats.answered(to, sent)
+			return answer, true
+		case <-ctx.Done():
+			return message{}, false
+		case <-time.After(wait):
+		}
+	}
+	return message{}, false
 }
 
 func timeLeft(ctx context.Context) time.Duration {
