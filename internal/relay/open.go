@@ -31,7 +31,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/serve"
 )
 
-const diskRetry = 250 * time.Millisecond
+// diskRetry leaves time to finish starting within 400 ms of the disk's mending.
+const diskRetry = 50 * time.Millisecond
 
 // open builds the relay's parts. The function that it returns closes those that were built.
 func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {

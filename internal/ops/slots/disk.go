@@ -51,13 +51,21 @@ func (k *Keeper) path(slot auction.Slot) string {
 
 // Load fills a new recorder with what earlier runs saved.
 func (k *Keeper) Load() {
-	for place := range auction.Slot(Kept) {
-		text, err := os.ReadFile(k.path(place))
+	files, err := os.ReadDir(k.Dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		k.Logger.Warn("the slots' records are lost", "error", err)
+	}
+	for _, file := range files {
+		if ours, _ := filepath.Match("[0-9][0-9][0-9][0-9].json", file.Name()); !ours {
+			continue
+		}
+		path := filepath.Join(k.Dir, file.Name())
+		text, err := os.ReadFile(path)
 		if err == nil {
 			err = k.Recorder.restore(text)
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			k.Logger.Warn("a slot's record is lost", "file", k.path(place), "error", err)
+		if err != nil {
+			k.Logger.Warn("a slot's record is lost", "file", path, "error", err)
 		}
 	}
 }
