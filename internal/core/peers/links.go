@@ -96,7 +96,7 @@ func (v *View) Pulled(voter roster.RelayID, goingStale bool, now time.Duration) 
 		patience = shortSilence
 	}
 	l.unansweredSince = min(l.unansweredSince, now)
-	l.cut = l.cut || now-l.unansweredSince > l.roundTrip+patience
+	l.cut = l.cut || now-l.unansweredSince > l.roundTrip+patience+2*v.Queueing(now)
 	v.paths[at] = l.path(now)
 }
 

@@ -83,3 +83,20 @@ func TestEveryVoterIsListedAndEachOffsetStartsAtAnother(t *testing.T) {
 	}
 	assert.Len(t, firsts, 5)
 }
+
+func TestANeighbourHasLongerToAnswerOnlyIfItIsShortOfCPUToo(t *testing.T) {
+	for theirs, cut := range map[message.Abilities]bool{message.Answers: true, message.Answers | message.Full: false} {
+		v := NewView(rostertest.Voters(3, 1, 1), roster.Member{Voter: true})
+		for range 100 {
+			v.Woke(now, now-20*time.Millisecond)
+		}
+		v.Heard(1, &message.State{Asked: message.Stamp{At: now}, Abilities: theirs}, now)
+		v.Heard(2, &message.State{Asked: message.Stamp{At: now}, Abilities: theirs}, now)
+		v.Refresh(message.Answers|v.Prompt(now), now)
+		v.Pulled(1, false, now)
+		v.Pulled(1, false, now+2*shortSilence)
+		assert.Equal(t, cut, v.Cut(1))
+		v.Pulled(1, false, now+RegionSilence)
+		assert.True(t, v.Cut(1))
+	}
+}

@@ -13,6 +13,8 @@ const (
 	lateLimit = 8 * time.Millisecond
 	// Its cores are full when the timer is usually fullLimit late, and count as full for fullMemory, since that figure swings.
 	fullLimit, fullMemory = 2 * time.Millisecond, 3 * time.Second
+	// An exchange waits for a core about so many times, each for as long as a timer does.
+	waitsForCore = 8
 )
 
 // strain is what a relay knows of how well it keeps up with its own work.
@@ -53,18 +55,30 @@ func (v *View) Woke(now, due time.Duration) {
 func (v *View) CoresFull(now time.Duration) bool { return now < v.strain.fullUntil }
 
 // SharedLateness returns how late this relay's timer has usually been of late, if over a third of the
-// voters have full cores. Otherwise a noisy host is to blame, which fewer bids would not cure.
+// voters that it hears of have full cores. Otherwise a noisy host is to blame, which fewer bids would not cure.
 func (v *View) SharedLateness(now time.Duration) time.Duration {
-	full := 0
+	full, up := 0, 0
 	for region := range v.roster.Regions() {
 		for _, abilities := range v.regions[region].voters {
-			if abilities&message.Full != 0 && v.Reachable(region, now) {
+			if abilities == 0 || !v.Reachable(region, now) {
+				continue
+			}
+			if up++; abilities&message.Full != 0 {
 				full++
 			}
 		}
 	}
-	if 3*full <= len(v.roster.AllVoters()) {
+	if 3*full <= up {
 		return 0
 	}
 	return v.strain.late
+}
+
+// Queueing returns how much longer than usual any exchange may take, because the network is short of CPU.
+// Whatever is done sooner, or done again, because an answer is late must allow for it, or it feeds on itself.
+func (v *View) Queueing(now time.Duration) time.Duration {
+	if v.strain.late <= fullLimit {
+		return 0
+	}
+	return waitsForCore * max(v.SharedLateness(now)-fullLimit, 0)
 }
