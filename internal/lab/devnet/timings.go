@@ -68,7 +68,8 @@ func histogramOf(cumulative *dto.Histogram) (histogram history.Histogram) {
 		span  history.Span
 		below uint64
 	)
-	for _, bucket := range cumulative.GetBucket() {
+	overflow := &dto.Bucket{UpperBound: new(math.Inf(1)), CumulativeCount: new(cumulative.GetSampleCount())}
+	for _, bucket := range append(cumulative.GetBucket(), overflow) {
 		if span.From = span.To; !math.IsInf(bucket.GetUpperBound(), 1) {
 			span.To = seconds(bucket.GetUpperBound())
 		}
