@@ -109,24 +109,22 @@ func (f *follower) keepListening(ctx context.Context) {
 	// A node that took the connection and then let us down must prove itself
 	// with an auction before it counts as connected again.
 	trusted := true
-	for {
+	for ctx.Err() == nil {
 		err := f.listen(ctx, trusted)
-		if ctx.Err() != nil {
-			return
-		}
 		_, wrongFork := errors.AsType[*auction.Refusal](err)
 		trusted = !errors.Is(err, errSilent) && !wrongFork
-		f.update(func() {
-			if errors.Is(err, errSilent) {
-				err = WhySilent(f.feed.HeadSlot(), f.network.SlotAt(time.Now()))
-			}
-			if f.feed.problem != err.Error() {
-				f.logger.Error("cannot follow a beacon node", "node", f.feed.node.name, "error", err)
-			}
-			f.feed.Connected, f.feed.problem = false, err.Error()
-		})
 		wait.For(ctx, retryDelay)
 	}
+}
+
+func (f *follower) markLost(err error) {
+	if errors.Is(err, errSilent) {
+		err = WhySilent(f.feed.HeadSlot(), f.network.SlotAt(time.Now()))
+	}
+	if f.feed.problem != err.Error() {
+		f.logger.Error("cannot follow a beacon node", "node", f.feed.node.name, "error", err)
+	}
+	f.feed.Connected, f.feed.problem = false, err.Error()
 }
 
 // untilSilent returns a context that ends, with a cause, once heard has not been called for silentSlots.
@@ -162,12 +160,21 @@ func (c *Client) untilSilent(ctx context.Context, cause error) (_ context.Contex
 }
 
 // listen reads one event stream to its end.
-func (f *follower) listen(ctx context.Context, trusted bool) error {
-	ctx, heard, stop := f.untilSilent(ctx, errSilent)
+func (f *follower) listen(following context.Context, trusted bool) (err error) {
+	ctx, heard, stop := f.untilSilent(following, errSilent)
 	var placing sync.WaitGroup
 	defer placing.Wait()
 	defer stop()
-	defer func() { f.feed.socket.Load().release() }()
+	defer func() {
+		if following.Err() == nil {
+			f.update(func() {
+				trusted = false // or a head that comes now would connect it again
+				f.markLost(err)
+			})
+			f.reportChange() // before the release, for CatchUp
+		}
+		f.feed.socket.Load().release()
+	}()
 
 	stream, err := f.subscribe(ctx, trusted)
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/outbound"
 )
 
-// CatchUp waits until Follow has reported every event that had reached this machine when it
+// CatchUp waits until Follow has reported every event, and any stream's end, that had reached this machine when it
 // was called. A relay that wakes from a pause finds requests and events waiting together, and
 // must take the events first. It never waits for a beacon node, only for this process.
 func (c *Client) CatchUp() {
@@ -92,7 +92,7 @@ func (s *eventSocket) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
-// release lets everyone stop waiting, once the reader has finished.
+// release lets everyone stop waiting, once the reader has acted on the end of the stream.
 func (s *eventSocket) release() {
 	if s == nil {
 		return
@@ -106,8 +106,12 @@ func (s *eventSocket) release() {
 func (s *eventSocket) awaitHandled() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	arrived := s.read
-	_ = s.raw.Control(func(fd uintptr) { arrived += unread(fd) }) // a closed socket has nothing more to give
+	waiting, ended := int64(0), true // unless the socket is still open
+	_ = s.raw.Control(func(fd uintptr) { waiting, ended = unread(fd) })
+	arrived := s.read + waiting
+	if ended {
+		arrived = math.MaxInt64
+	}
 	for s.handled < arrived {
 		s.progress.Wait()
 	}

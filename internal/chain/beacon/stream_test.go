@@ -3,6 +3,7 @@ package beacon
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -14,6 +15,8 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 )
 
 // openStream returns a client with one real stream, and a function that sends on it.
@@ -116,4 +119,38 @@ func TestAStreamIsNotCalledSilentWhileItsEventsLieUnread(t *testing.T) {
 	require.Error(t, readEvents(stream, func(string, []byte) error { heard(); return nil }))
 	require.ErrorIs(t, context.Cause(ctx), errSilent)
 	require.Greater(t, time.Since(woke), 2*slot, "the silence counts from that event")
+}
+
+// A relay that wakes from a pause must not vouch on the word of a node that has hung up meanwhile.
+func TestCatchUpWaitsForTheEndOfAStream(t *testing.T) {
+	t.Parallel()
+	scripted := chain.NewServer(newPlan(t, chain.Script{}, 1), chain.ServerOptions{}).Handler()
+	streams := make(chan net.Conn, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.RequestURI != eventsPath {
+			scripted.ServeHTTP(w, r)
+		} else if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n")
+			streams <- conn
+		}
+	}))
+	t.Cleanup(server.Close)
+	client, err := Connect(t.Context(), []string{server.URL}, quiet)
+	require.NoError(t, err)
+	var connected atomic.Bool
+	go client.Follow(t.Context(), func(view auction.FeedView) { connected.Store(view.Connected) })
+
+	for _, linger := range []int{-1, 0, -1, 0} { // 0 resets the connection
+		conn := (<-streams).(*net.TCPConn)
+		require.Eventually(t, connected.Load, 20*time.Second, time.Millisecond)
+		socket := client.feeds[0].socket.Load()
+		require.NoError(t, conn.SetLinger(linger))
+		require.NoError(t, conn.Close())
+		for ended := false; !ended; { // a busy kernel may pass it on later
+			ended = true
+			_ = socket.raw.Control(func(fd uintptr) { _, ended = unread(fd) })
+		}
+		client.CatchUp()
+		require.False(t, connected.Load())
+	}
 }

@@ -2,8 +2,10 @@ package beacon
 
 import "golang.org/x/sys/unix"
 
-// unread returns how many bytes wait in a socket, or zero if it has failed.
-func unread(fd uintptr) int64 {
+// unread returns how many bytes wait in a socket, and whether its end has come too.
+func unread(fd uintptr) (bytes int64, ended bool) {
+	poll := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}} //nolint:gosec // a descriptor fits
+	_, _ = unix.Poll(poll, 0)
 	n, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NREAD)
-	return int64(n)
+	return int64(n), poll[0].Revents&^unix.POLLIN != 0
 }

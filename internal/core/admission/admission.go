@@ -33,6 +33,7 @@ type Gossip interface {
 	InTouch() bool
 	WhyAbandoned(auction.Key) *auction.Refusal
 	WhyOverruled(auction.Key) *auction.Refusal
+	WhyUnplaced(key auction.Key, parentRoot auction.Hash, rank *auction.Rank) *auction.Refusal
 	WhyStale() *auction.Refusal
 }
 

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -159,7 +160,7 @@ func (a *Admission) expire() {
 	for w, found := a.byDeadline.Min(); found && a.Due(w.deadline); w, found = a.byDeadline.Min() {
 		switch a.remove(w); {
 		case w.queue == nil:
-			a.refuse(unannounced, w)
+			a.refuse(cmp.Or(a.config.Gossip.WhyUnplaced(w.Key, w.ParentRoot, &w.Rank), unannounced), w)
 		case w.Sequence != 0:
 			a.refuse(lanes.NotNeeded, w)
 		case a.diskIsSpent(w.account):

@@ -55,11 +55,13 @@ func (r *relay) Place(key auction.Key, root auction.Hash, _ *auction.Rank) aucti
 	return key.Bare()
 }
 
-func (*relay) Standing(auction.Key) tips.Standing        { return tips.Live }
-func (r *relay) FreshAt(auction.Slot) time.Duration      { return r.Now - r.staleBy }
-func (*relay) QuorumAnnounces(auction.Key) bool          { return true }
-func (*relay) InTouch() bool                             { return true }
-func (*relay) WhyOverruled(auction.Key) *auction.Refusal { return nil }
+func (*relay) Standing(auction.Key) tips.Standing                                    { return tips.Live }
+func (r *relay) FreshAt(auction.Slot) time.Duration                                  { return r.Now - r.staleBy }
+func (*relay) QuorumAnnounces(auction.Key) bool                                      { return true }
+func (*relay) InTouch() bool                                                         { return true }
+func (*relay) WhyOverruled(auction.Key) *auction.Refusal                             { return nil }
+func (*relay) WhyUnplaced(auction.Key, auction.Hash, *auction.Rank) *auction.Refusal { return nil }
+
 func (*relay) WhyAbandoned(auction.Key) *auction.Refusal { return auction.ParentGone }
 func (*relay) WhyStale() *auction.Refusal                { return auction.NoMajority }
 func (r *relay) Bar(auction.Key) *auction.Rank           { return &r.bar }

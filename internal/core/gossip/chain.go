@@ -28,6 +28,8 @@ const (
 var dissenting = auction.Refuse(auction.Unavailable,
 	"this relay's beacon node has left this parent, and most regions have yet to say that theirs have: if yours is still on it, bid elsewhere")
 
+var returning = auction.Refuse(auction.Unavailable, "this relay's beacon node has come back to this parent, and most regions have yet to say that theirs have")
+
 // Unreplaced is not final, since the client's node may be the first to announce that the reorg has kept the parent hash.
 var Unreplaced = auction.Refuse(auction.Unavailable, "a reorg has taken this parent's beacon block, and no beacon node has announced the slot's new parent yet")
 
@@ -283,6 +285,17 @@ func (g *Gossip) Place(key auction.Key, parentRoot auction.Hash, rank *auction.R
 		return key.Bare()
 	}
 	return key
+}
+
+// WhyUnplaced returns the refusal for a bid that has waited for news in vain, or nil if its parent is simply unknown.
+func (g *Gossip) WhyUnplaced(key auction.Key, parentRoot auction.Hash, rank *auction.Rank) *auction.Refusal {
+	switch {
+	case !g.InTouch():
+		return auction.NoMajority
+	case g.tips.Revived(g.likeliest(key, parentRoot, rank)):
+		return returning
+	}
+	return nil
 }
 
 // QuorumAnnounces reports whether a quorum's feeds are known to have an auction live.

@@ -179,3 +179,28 @@ func TestAVoterFetchesAnOldStepThatHoldsBackItsProof(t *testing.T) {
 	assert.Equal(t, []uint64{5, 6}, n.steps(0))
 	assert.True(t, n.relays[0].Visibility.Proves(n.now-2*afar-longestRound))
 }
+
+// Its first event on waking may come before it has read its beacon node's.
+func TestAReplyToAPullThatWasHeldThroughAPauseIsNoFresherThanThePause(t *testing.T) {
+	for name, c := range map[string]struct {
+		asker roster.RelayID
+		wake  func(*relay)
+	}{
+		"for proof":  {1, func(*relay) {}},
+		"for a poll": {3, func(r *relay) { r.voter.release(host.Forever) }},
+	} {
+		n := newNetwork()
+		pull := n.relays[c.asker].NewPull(register.TopStep)
+		pull.Patient, pull.Wants = c.asker == 3, new(time.Hour)
+		n.do(0, func(r *relay) { r.OnPull(host.Direct(c.asker), pull) })
+		pausedAt := n.now
+		n.now, n.sent = n.now+time.Second, nil
+		n.do(0, c.wake)
+		require.NotZero(t, count(n.sent, isA[*message.State]), name)
+		for _, l := range n.sent {
+			if state, is := l.message.(*message.State); is {
+				assert.LessOrEqual(t, state.WrittenAfter(), pausedAt, name)
+			}
+		}
+	}
+}

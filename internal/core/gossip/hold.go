@@ -40,11 +40,20 @@ func (v *voter) hold(from host.Route, pull *message.Pull) bool {
 	return true
 }
 
+// replyToHeld dates the reply by the pull alone if the relay has been held up, since its beacon nodes' events may lie unread.
+func (g *Gossip) replyToHeld(p heldPull, heldUp bool) {
+	held := g.host.Now - p.at
+	if heldUp {
+		held = 0
+	}
+	g.reply(p.from, p.pull, held)
+}
+
 // release answers the pulls that came by a time.
 func (v *voter) release(by time.Duration) {
 	v.held = slices.DeleteFunc(v.held, func(p heldPull) bool {
 		if p.at <= by {
-			v.reply(p.from, p.pull, v.host.Now-p.at)
+			v.replyToHeld(p, v.host.CatchingUp())
 		}
 		return p.at <= by
 	})

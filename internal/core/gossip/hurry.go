@@ -112,7 +112,7 @@ func (g *Gossip) AnswerProved() {
 	g.Visibility.Speak()
 	g.wanting = slices.DeleteFunc(g.wanting, func(p heldPull) bool {
 		if g.Visibility.Proves(*p.pull.Wants) || g.host.Due(p.at+wantLimit) {
-			g.reply(p.from, p.pull, g.host.Now-p.at)
+			g.replyToHeld(p, g.host.HeldUpWithin(0)) // any event comes here, and only some read the feed first
 			return true
 		}
 		if !g.host.Roster.Votes(p.from.Peer) { // voters would keep each other asking

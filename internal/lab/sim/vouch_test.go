@@ -313,3 +313,31 @@ func TestAParentThatStaysAwayIsCalledAbandonedOnceTheNodesAreHeardAgain(t *testi
 		s.refuses(deaf, first, auction.AbandonedParent)
 	})
 }
+
+func TestAParentIsNotCalledUnknownForWantOfAQuorumsWord(t *testing.T) {
+	for name, prepare := range map[string]func(story) auction.Key{
+		"only its own node is back": func(s story) auction.Key {
+			first := s.leave()
+			s.announce(first, in(tokyo))
+			return first
+		},
+		"it is cut off from those that know": func(s story) auction.Key {
+			s.open(1)
+			s.partition(in(tokyo), never)
+			key := s.newKey(1)
+			s.announce(key, in(tokyo).others)
+			return key
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s story) {
+				b := s.newBid(prepare(s), 1, 1)
+				s.runFor(50 * ms)
+				s.offer(b, s.voters(tokyo)[0])
+				s.runFor(600 * ms)
+				require.NotNil(t, b.refusal)
+				require.Equal(t, auction.Unavailable, b.refusal.Code)
+			})
+		})
+	}
+}
