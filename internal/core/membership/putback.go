@@ -21,5 +21,5 @@ func (l *Epochs) noteRecovered() {
 // LacksWitness reports whether this relay is a voter that has yet to earn back its vote. Until then it counts as one that has lost its disk.
 func (l *Epochs) LacksWitness() bool {
 	t := l.latest()
-	return t != nil && t.node != nil && l.votesIn(t) && (!t.node.HasRecovered() || !t.Recovery.Witness)
+	return t != nil && t.node != nil && l.votesIn(t) && (t.node.SitsOut() || !t.Recovery.Witness)
 }

@@ -27,3 +27,6 @@ func (n *Node) Renew() { n.recovery.Renew() }
 
 // KnowsOfAPast reports whether anything in reach shows that the network has run.
 func (n *Node) KnowsOfAPast() bool { return n.recovery.KnowsOfAPast() }
+
+// SitsOut reports whether this voter has yet to recover its vote in the newest auction.
+func (n *Node) SitsOut() bool { return n.recovery.Floor() > max(n.Newest(), 1) }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -53,4 +54,20 @@ func TestAFolderThatIsYoungerThanAChangeMakesNoWitnessUnderIt(t *testing.T) {
 	w.passSlots(3)
 	w.demandInForce(next)
 	w.reportViolations(t)
+}
+
+// Status shows pending repair meanwhile, which is all that an operator waits for before wiping the next voter.
+func TestAWipedVoterLacksAWitnessUntilItVotesInTheOpenSlot(t *testing.T) {
+	w := smallCoop(t)
+	w.holdSlots(3)
+	slot, wiped := w.slotOnSale(w.now)+1, w.relays[0]
+	w.runUntil(w.slotStart(slot - 1))
+	w.open(slot)
+	w.stop(wiped, wipe, ms)
+	for w.now < w.slotStart(slot) && (!wiped.up() || wiped.process.node.LacksWitness()) {
+		w.runUntil(w.now + 5*ms)
+	}
+	w.stop(w.relays[2], wipe, time.Hour)
+	w.runUntil(w.now + 600*ms)
+	require.Nil(t, wiped.process.node.Ready(wiped.clocks()))
 }

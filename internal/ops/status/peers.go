@@ -98,6 +98,9 @@ func (f facts) settingsDiffer(found report) {
 	for _, p := range f.Peers {
 		maps.Copy(keys, p.Terms)
 	}
+	for _, history := range []string{"found_by", "left", "draft"} { // which differs from one version to the next
+		delete(keys, history)
+	}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		value := func(terms config.Terms) string { return cmp.Or(terms[key], "unset") }
 		var others []string
