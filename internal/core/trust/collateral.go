@@ -104,11 +104,22 @@ func (b *Book) Debts(builder auction.PublicKey) (debts []Debt) {
 		sold := lien.Evidence
 		if len(debts) == 0 || debts[len(debts)-1].Slot != sold.Slot {
 			failed := b.hasFailed(builder, sold.BlockHash)
-			debts = append(debts, Debt{Evidence: sold, Proved: failed || b.versions(builder)[Suspend(builder, sold.Slot).Decision] > 0})
+			least := b.leastSold(builder, sold)
+			debts = append(debts, Debt{Evidence: least, Proved: failed && least == sold || b.versions(builder)[Suspend(builder, sold.Slot).Decision] > 0})
 		}
 		debts[len(debts)-1].Most = sold.Value
 	}
 	return debts
+}
+
+// leastSold counts the liens that have ended too. The block may have been signed at a value at which it has passed.
+func (b *Book) leastSold(builder auction.PublicKey, sold Evidence) Evidence {
+	for d := range b.versions(builder) {
+		if e := d.Evidence; d.Kind == Lien && e.Slot == sold.Slot && e.BlockHash == sold.BlockHash {
+			sold.Value = lesser(sold.Value, e.Value)
+		}
+	}
+	return sold
 }
 
 func (b *Book) hasFailed(builder auction.PublicKey, block auction.Hash) bool {
