@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http"
 	"testing"
 	"time"
 
@@ -37,4 +38,30 @@ func TestABuilderLowersItsBidThroughAnotherGateway(t *testing.T) {
 	time.Sleep(settleTime)
 	require.Equal(t, floor, n.header(t, tokyo, parent).BlockHash())
 	n.propose(t, usWest, parent, served)
+}
+
+func TestAReplayLowersNothingAndABlockedBuildersBidMakesWay(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=12s")
+	gateway, forgetful := n.gatewayTo(t, 1, usEast), n.gatewayTo(t, 1, tokyo)
+	parent := n.nextAuction().Final()
+	low, high, rival := n.submission(parent, 200), n.submission(parent, 300), n.newBid(parent, 250)
+	rival.Builder = ethtest.Builder(1)
+	send := func(url string, sequence int, bid ethtest.Submission) answer {
+		return n.inAnAuction(t, func(*chain.Parent) answer { return asRbuilder(t, url, sequence, "", bid) })
+	}
+
+	send(gateway.url(), 2, high).requireRefusal(t, auction.Stored)
+	n.insist(t, usWest, bidsPath, sszType, rival.Submit(n.body(parent.Attributes.Slot, 0)).SSZ()).require(t, http.StatusOK)
+	time.Sleep(settleTime)
+	require.Equal(t, auction.Wei(300), n.header(t, tokyo, parent).Value())
+	send(forgetful.url(), 1, low).requireRefusal(t, auction.StaleSequence)
+	send(n.Relays()[usEast].URL, 3, low).requireRefusal(t, auction.NoCancellations)
+	time.Sleep(settleTime)
+	require.Equal(t, auction.Wei(300), n.header(t, euWest, parent).Value())
+
+	n.builders(t, usEast, "block %s", firstBuilder.Public())
+	require.Eventually(t, func() bool {
+		header, err := ethtest.ParseHeader(n.call(t, euWest, headerPath(parent), sszType, nil).body, true)
+		return err == nil && header.Value() == auction.Wei(250)
+	}, longPatience, 50*time.Millisecond)
 }

@@ -141,7 +141,7 @@ func earlyKey(key auction.Key, root auction.Hash) auction.Key {
 // add has an offer wait in a queue or, with nil, for its auction to open.
 func (a *Admission) add(q *queue, w *waiting) {
 	w.queue, w.deadline = q, w.arrived+waitLimit
-	if w.Sequence != 0 {
+	if w.Sequence != 0 && a.Now < w.arrived+benchLimit {
 		w.deadline = w.arrived + benchLimit
 	}
 	if q == nil {

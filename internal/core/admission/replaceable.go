@@ -50,6 +50,11 @@ func (a *Admission) dropReplaced(some func(*waiting) bool) {
 	}
 }
 
+// isNeeded reports whether an offer waits only for its turn, and not for others to fall. It then has as long as a firm one.
+func (a *Admission) isNeeded(w *waiting) bool {
+	return !a.config.Replicator.Bar(w.Key).Beats(&w.Rank) && a.config.Lanes.Field(w.Key).Wants(&w.Rank, w.Sequence)
+}
+
 // contender returns the offer that should have this relay's next grant, if any. An urgent
 // one gives the auction a floor or a runner-up, and goes before better bids that only raise its top.
 func (a *Admission) contender(q *queue) (best *waiting) {

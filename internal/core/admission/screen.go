@@ -161,8 +161,10 @@ func (a *Admission) expire() {
 		switch a.remove(w); {
 		case w.queue == nil:
 			a.refuse(cmp.Or(a.config.Gossip.WhyUnplaced(w.Key, w.ParentRoot, &w.Rank), unannounced), w)
-		case w.Sequence != 0:
+		case w.Sequence != 0 && !a.isNeeded(w):
 			a.refuse(lanes.NotNeeded, w)
+		case w.Sequence != 0 && a.Now < w.arrived+waitLimit:
+			a.add(w.queue, w)
 		case a.diskIsSpent(w.account):
 			a.refuse(diskSpent, w)
 		default:

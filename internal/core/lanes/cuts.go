@@ -91,8 +91,21 @@ func (k *Keeper) lowered(l *lane) (sequence uint64) {
 // spares reports whether a bid's cut is put off. Where storing is slow, each bid would otherwise be cut before
 // it could be served. So an auction keeps its last bid until the next lands, unless its builder has since gone well below it.
 func (k *Keeper) spares(l *lane, bid *auction.Bid) bool {
-	fall := new(big.Int).Sub(bid.Rank.Value.Big(), l.latest.Rank.Value.Big())
-	return fall.Mul(fall, big.NewInt(slightFall)).Cmp(bid.Rank.Value.Big()) <= 0 && k.isLast(bid)
+	return k.isLast(bid) && !k.staysFarBelow(l, bid)
+}
+
+// staysFarBelow reports whether a builder has done so for as long as any lower offer is given. A busy one's values dip now and then.
+func (k *Keeper) staysFarBelow(l *lane, bid *auction.Bid) bool {
+	value := bid.Rank.Value.Big()
+	least := value.Sub(value, new(big.Int).Div(value, big.NewInt(slightFall)))
+	for _, r := range slices.Backward(l.owed) {
+		if r.Sequence <= bid.Sequence || r.Rank.Value.Big().Cmp(least) >= 0 {
+			break
+		} else if k.Now-r.arrived >= patience {
+			return true
+		}
+	}
+	return false
 }
 
 // overdue returns the cut that the answers which have waited long enough need.

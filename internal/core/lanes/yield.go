@@ -49,6 +49,21 @@ func (k *Keeper) loweredFrom(bid *auction.Bid) time.Duration {
 	return host.Forever
 }
 
+// threatenedFrom is loweredFrom for a stored bid and the later ones of its lane, since a cut for any of those ends it too.
+// If none is known to be lowered, news with any stamp after now may be on its way.
+func (k *Keeper) threatenedFrom(top *auction.Bid) time.Duration {
+	from := host.Forever
+	for _, y := range k.yielding {
+		if y.Sequence >= top.Sequence && y.To.Builder == top.Rank.Builder && y.Key == top.Key {
+			from = min(from, y.From)
+		}
+	}
+	if from == host.Forever {
+		return k.NetworkTime
+	}
+	return from
+}
+
 // announce tells every relay of the lowest of the offers that have followed a bid, unless one has told of any.
 func (k *Keeper) announce(bid *auction.Bid, later []*replacement) {
 	if k.lowering(bid) == nil {
@@ -98,6 +113,6 @@ func (k *Keeper) isLast(bid *auction.Bid) bool {
 		top := lane.Steps()[len(lane.Steps())-1]
 		other := top.Bid
 		return other.Key == bid.Key && !other.IsCut() && other.Rank.Builder != bid.Rank.Builder &&
-			cmp.Or(cmp.Compare(k.loweredFrom(other), k.loweredFrom(bid)), cmp.Compare(top.VisibleAt, visibleAt)) > 0
+			cmp.Or(cmp.Compare(k.threatenedFrom(other), k.loweredFrom(bid)), cmp.Compare(top.VisibleAt, visibleAt)) > 0
 	})
 }

@@ -58,6 +58,8 @@ func (f *Figures) Add(offers []*Offer, relays [][]Sight, burstFrom, burstTo time
 			f.addEverywhere(tops[i:], relays)
 		}
 	}
+	// An auction that a reorg opens has no part in the burst until then.
+	burstFrom = min(max(burstFrom, offers[0].At), burstTo)
 	for _, sights := range relays {
 		f.addBurst(sights, burstFrom+lag, burstTo+lag)
 	}

@@ -26,3 +26,10 @@ func TestFiguresOfAnAuctionWhoseLeaderFalls(t *testing.T) {
 		Burst: time.Second, NoBid: 100 * ms, Auctions: 1, Changed: 1,
 	}, f)
 }
+
+func TestABurstCountsFromItsAuctionsFirstOffer(t *testing.T) {
+	first := &leaders.Offer{At: 2 * time.Second, Rank: auction.Rank{Value: auction.Wei(1)}, Sequence: 1}
+	var f leaders.Figures
+	f.Add([]*leaders.Offer{first}, [][]leaders.Sight{{{At: 2300 * time.Millisecond, Leader: first}}}, 0, 3*time.Second)
+	require.Equal(t, []time.Duration{time.Second, 100 * time.Millisecond}, []time.Duration{f.Burst, f.NoBid})
+}

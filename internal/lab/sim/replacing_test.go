@@ -165,6 +165,13 @@ func (s story) lowerSlowly(b *bid, wei uint64, at *relay) {
 	s.offer(lower, at)
 }
 
+func (s story) slowEveryDisk(syncTime time.Duration) {
+	for _, r := range s.relays {
+		s.slowDisk(r, 20*time.Second)
+		r.disk.syncTime = syncTime
+	}
+}
+
 // watchLeaders fails if a relay is left with no bid. It notes when the last relay came to serve each.
 func (s story) watchLeaders() map[*bid]time.Duration {
 	ledFrom := map[*bid]time.Duration{}
@@ -202,6 +209,71 @@ func TestTwoLoweredBidsDoNotEndEachOther(t *testing.T) {
 	})
 }
 
+func TestABidDoesNotEndForOneThatGoesWithItsSuccessor(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key := s.open(1)
+		s.watchLeaders()
+		first, second := s.store(key, 1000, 2, s.follower(tokyo)), s.store(key, 999, 3, s.follower(euNorth))
+		s.settleOn(key, first)
+		s.slowEveryDisk(500 * ms)
+		raised := s.sequence(s.newBid(key, 1010, 2))
+		s.offer(raised, s.follower(tokyo))
+		s.runFor(60 * ms)
+		s.lowerSlowly(raised, 1005, s.follower(tokyo))
+		s.runFor(40 * ms)
+		s.lowerSlowly(second, 990, s.follower(euNorth))
+		s.runFor(1500 * ms)
+	})
+}
+
+func TestTwoBidsThatAreLoweredAsTheyAreCheckedDoNotEndEachOther(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key, entries := s.open(1), []*relay{2: s.follower(tokyo), 3: s.follower(euNorth)}
+		s.watchLeaders()
+		s.store(key, 999, 3, entries[3])
+		s.settleOn(key, s.store(key, 1000, 2, entries[2]))
+		s.slowEveryDisk(500 * ms)
+		s.simulation = 400 * ms
+		raised := []*bid{s.sequence(s.newBid(key, 1010, 2)), s.sequence(s.newBid(key, 1010, 3))}
+		for _, b := range raised {
+			s.offer(b, entries[b.builder])
+		}
+		s.runFor(30 * ms)
+		for _, b := range raised {
+			s.lowerSlowly(b, 1005, b.entry)
+		}
+		s.runFor(1500 * ms)
+	})
+}
+
+func TestABidThatIsAmongTheBestWaitsAsLongAsAFirmOne(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key, entry := s.open(1), s.follower(tokyo)
+		s.lowerSlowly(s.store(key, 1000, 2, entry), 995, entry)
+		s.runFor(50 * ms)
+		offeredAt := s.now
+		next := s.store(key, 990, 2, entry)
+		require.Greater(t, s.now-offeredAt, time.Second)
+		s.settleOn(key, next)
+	})
+}
+
+func TestALastBidOutlivesADipThatIsSoonOver(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key := s.open(1)
+		s.watchLeaders()
+		last := s.store(key, 1000, 2, s.follower(tokyo))
+		for _, wei := range []uint64{990, 991, 900, 992, 993} {
+			s.lowerSlowly(last, wei, s.follower(tokyo))
+			s.runFor(100 * ms)
+		}
+		s.settleOn(key, last)
+		s.ledger.onLeading = nil
+		s.lowerSlowly(last, 900, s.follower(tokyo))
+		s.settleOn(key, nil)
+	})
+}
+
 func TestALastBidThatIsLoweredFarIsNotKept(t *testing.T) {
 	tellInSlotsOf(t, 6*time.Second, func(s story) {
 		key := s.open(1)
@@ -226,10 +298,7 @@ func TestABuilderThatNeverPausesHasABidThoughStoringIsSlow(t *testing.T) {
 	tellInSlotsOf(t, 12*time.Second, func(s story) {
 		key, ledFrom := s.open(1), s.watchLeaders()
 		s.store(key, 100_000, 2, s.follower(tokyo))
-		for _, r := range s.relays {
-			s.slowDisk(r, 20*time.Second)
-			r.disk.syncTime = 500 * ms
-		}
+		s.slowEveryDisk(500 * ms)
 		for i := range uint64(40) {
 			s.offer(s.sequence(s.newBid(key, 100_000+(i^1), 2)), s.follower(tokyo))
 			s.runFor(100 * ms)
