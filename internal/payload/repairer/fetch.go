@@ -41,6 +41,7 @@ type fetcher struct {
 	queued wait.Signal
 	memory *semaphore.Weighted
 	pace   *rate.Limiter
+	floor  floor
 	// lastSize is that of the latest parcel, and fetched of all that have been stored.
 	lastSize atomic.Int64
 	fetched  atomic.Uint64
@@ -204,7 +205,11 @@ func (f *fetcher) download(ctx context.Context, holder roster.RelayID, refs []au
 	f.mu.Lock()
 	f.awaited[key] = parts
 	f.mu.Unlock()
+	hasFloor := false
 	defer func() {
+		if hasFloor {
+			f.floor.leave()
+		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		delete(f.awaited, key)
@@ -214,6 +219,8 @@ func (f *fetcher) download(ctx context.Context, holder roster.RelayID, refs []au
 			size := len(partOf(data, uint32(asked)))
 			if asked == 0 {
 				size = min(int(f.lastSize.Load()), partSize)
+			} else if !hasFloor { // without it, a part now and then keeps the parcel on offer
+				hasFloor = f.floor.take(ctx, holder, parcelLife/3)
 			}
 			if err := f.awaitLink(ctx, size); err != nil {
 				return data, err
