@@ -70,10 +70,35 @@ func TestAHolderThatTwoVotersFetchFromKeepsItsLinksQueueShort(t *testing.T) {
 		c := refilling(t)
 		c.settle()
 		c.requireTwoCopies()
-		holder := c.relays[0]
-		holder.link.Lock()
-		defer holder.link.Unlock()
-		assert.Less(t, holder.longestQueue, 300*time.Millisecond)
+		assert.Less(t, c.relays[0].out.longestWait(), 300*time.Millisecond)
+	})
+}
+
+// Live bids wait in the same queue.
+func TestHoldersThatCatchUpTogetherKeepTheFetchersQueueShort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := (&cluster{t: t, linkBits: 40_000_000}).fill(0)
+		c.save(4, 4_000_000, 0, 1)
+		c.save(4, 4_000_001, 0, 2)
+		c.start(0, vfs.NewMem())
+		time.Sleep(1500 * time.Millisecond)
+		c.relays[1].Yield(2 * time.Second)
+		c.relays[2].Yield(2 * time.Second)
+		c.settle()
+		c.requireTwoCopies()
+		assert.Less(t, c.in[0].longestWait(), 100*time.Millisecond, "which is four parts")
+	})
+}
+
+func TestAParcelStaysOnOfferWhileAnotherHolderHasTheFloor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := (&cluster{t: t, linkBits: 1_000_000}).fill(0)
+		c.save(2, 3_000_000, 0, 1)
+		c.save(2, 3_000_001, 0, 2)
+		c.start(0, vfs.NewMem())
+		time.Sleep(95 * time.Second) // each parcel takes 30
+		c.requireTwoCopies()
+		assert.Less(t, c.sent.Load(), int64(12_100_000), "a parcel was begun again")
 	})
 }
 

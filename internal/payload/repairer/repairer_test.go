@@ -36,6 +36,8 @@ type cluster struct {
 	// linkBits is the speed at which each relay can send, and sent the bytes between them.
 	linkBits int64
 	sent     atomic.Int64
+	// in only measures what reaches each relay, and delays nothing.
+	in [3]queue
 }
 
 type relay struct {
@@ -48,10 +50,29 @@ type relay struct {
 
 	mayBePutBack atomic.Bool
 
-	// freeAt is when its link will have sent all that is queued, and longestQueue the longest that this was ever away.
-	link         sync.Mutex
-	freeAt       time.Time
-	longestQueue time.Duration
+	out queue
+}
+
+// queue is one direction of a relay's link.
+type queue struct {
+	mu      sync.Mutex
+	freeAt  time.Time
+	longest time.Duration
+}
+
+// add returns how long some bytes take to pass.
+func (q *queue) add(bytes int, linkBits int64) time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	wait := max(time.Until(q.freeAt), 0) + time.Duration(int64(bytes)*8*int64(time.Second)/linkBits)
+	q.freeAt, q.longest = time.Now().Add(wait), max(q.longest, wait)
+	return wait
+}
+
+func (q *queue) longestWait() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.longest
 }
 
 func (r *relay) Handle(_ transport.Channel, handler func(roster.RelayID, []byte)) {
@@ -73,11 +94,10 @@ func (r *relay) SendBulk(to roster.RelayID, ch transport.Channel, parts [][]byte
 		r.Send(to, ch, msg)
 		return
 	}
-	r.link.Lock()
-	defer r.link.Unlock()
-	queue := max(time.Until(r.freeAt), 0) + time.Duration(int64(len(msg))*8*int64(time.Second)/r.cluster.linkBits)
-	r.freeAt, r.longestQueue = time.Now().Add(queue), max(r.longestQueue, queue)
-	time.AfterFunc(queue, func() { r.Send(to, ch, msg) })
+	time.AfterFunc(r.out.add(len(msg), r.cluster.linkBits), func() {
+		r.cluster.in[to].add(len(msg), r.cluster.linkBits)
+		r.Send(to, ch, msg)
+	})
 }
 
 func lastClosed() auction.Slot { return 100 }
