@@ -57,8 +57,8 @@ func TestARefillGoesNewestFirstAtItsLinksPaceAndSaysWhatIsLeft(t *testing.T) {
 		left, _ := c.relays[1].Outlook()
 		c.settle()
 		c.requireTwoCopies()
-		// The one holder's share of its link carries them in 25 s.
-		assert.InDelta(t, 27, time.Since(start).Seconds(), 2)
+		// The one holder's share of its link carries them in 28.5 s.
+		assert.InDelta(t, 30.5, time.Since(start).Seconds(), 2)
 		assert.InEpsilon(t, time.Since(start).Seconds()-5, left.Seconds(), 0.5)
 		assert.Less(t, c.sent.Load(), int64(21_000_000), "a blob was sent twice")
 	})
@@ -96,7 +96,7 @@ func TestAParcelStaysOnOfferWhileAnotherHolderHasTheFloor(t *testing.T) {
 		c.save(2, 3_000_000, 0, 1)
 		c.save(2, 3_000_001, 0, 2)
 		c.start(0, vfs.NewMem())
-		time.Sleep(95 * time.Second) // each parcel takes 30
+		time.Sleep(110 * time.Second) // for three parcels in a row, of 34 each
 		c.requireTwoCopies()
 		assert.Less(t, c.sent.Load(), int64(12_100_000), "a parcel was begun again")
 	})
@@ -108,7 +108,7 @@ func TestAParcelKeepsItsPlaceForAsLongAsItsHolderIsBusy(t *testing.T) {
 		c.save(16, 500_000, 0, 1)
 		require.True(t, c.relays[0].giver.memory.TryAcquire(parcelMemory-1_100_000), "leaving room for two")
 		c.start(1, vfs.NewMem())
-		time.Sleep(85 * time.Second) // the link needs 80
+		time.Sleep(96 * time.Second) // the link needs 91
 		c.requireTwoCopies()
 		assert.Less(t, c.sent.Load(), int64(8_400_000), "a parcel was given up, or sent twice")
 	})

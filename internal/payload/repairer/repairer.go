@@ -21,8 +21,8 @@ import (
 
 const (
 	maxQueuedLists = 128
-	// linkPercent is the share of the link that a refill may take, between bursts of bids.
-	linkPercent = 80
+	// linkPercent is the share of the link that a refill may take, between bursts of bids. Parity and headers come on top.
+	linkPercent = 70
 )
 
 // Config is what a Repairer works with.
