@@ -30,6 +30,7 @@ Three voters and three followers ran on three shared cores. Of 3,000,000 bids in
     go run ./experiments/age -dir DIR -regions 3 -relay ./tollgate restart
 
 A second run, beside other work that filled the cores, gave 193 s for the first audit, 1.4 to 2.0 s for a restart, and 62.2 s for the seat against 62.1 s on empty disks. The history takes 15 GB.
+A third, once changes were approved by command, gave 104 s, 1.0 s for each restart (0.5 to 0.8 s on empty disks), and 62.1 s for the seat either way.
 
 That history was all in finished ranges. A busy relay also lists the range in progress, of up to 32 slots. Fast audits alone did not free the seat: a voter that restarts while
 another is dead finds most bids short, and was silent on moves until it had copied them. So the disk keeps a mark of having caught up under the roster.
@@ -80,8 +81,37 @@ These have [paced holders](bugs/reads-behind-repair.md). Each cell has three run
 | p99 in the burst, intact | 116, 115, 112 | 165, 167, 163 |
 | With the refill | 114, 115, 111 | 165, 168, 173 |
 
-Copies are restored faster than one link could carry them, since other voters take a share. The burst pays little or nothing. **Between bursts, the five voters miss the goal of 10 ms.**
-I have not found why. Two holders may send to one interface at once, or the shared disk may be slow. Only two of the four holders were sources, since an order names the lowest.
+Copies are restored faster than one link could carry them, since other voters take a share. The burst paid little or nothing, but between bursts the five voters missed the goal of 10 ms.
+
+### Why five voters were slow
+
+| Suspect | What was seen |
+|---|---|
+| The disk | On the quiet machine every live write took under 20 ms |
+| Locks | A trace of 20 s had 0.1 s of waits for mutexes at a holder, and 0.3 s at the wiped voter |
+| The collector | It ran once a second, and on crowded cores an assist took up to 54 ms. But ten times the headroom changed nothing, nor did a collection after each parcel |
+| **The wiped voter's link** | Its queue was full, at 50 ms, and dropped 3,400 to 20,000 packets a run, live ones among them |
+
+The voter paced its asks, and not what arrived. Asks gather at a holder that is serving a newer slot to another voter. Both holders then reach the same slot together, and each sends at 80% of a link.
+
+| Option | Verdict |
+|---|---|
+| A window of one round trip | By arithmetic, two holders that resume together still queue 25 ms |
+| Tell each holder its rate | It needs a new level of the wire |
+| Finish one holder's orders before the next's | Voters that choose the same holder leave the other idle |
+| **One holder at a time has the floor, while the others wrap their parcels** | Chosen. A slow holder makes a fast one wait, and one with a faster link than the voter's can still outrun it |
+
+The share of the link also fell to 70%, since parity and headers come on top. Each column is one run of five voters at 300 Mbit/s, with the variants side by side on 32 cores. Each has about 140 bids, so p99 is the second slowest.
+
+| p99 in ms | 1 | 2, busy host | 3, busy host | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Intact | 167 | 262 | 224 | 175 | 170 | 171 |
+| Refill, as before | 282 | 267 | 264 | | | |
+| With the floor | 211 | 270 | 264 | | | |
+| And 70% | 202 | 267 | 227 | | | |
+| And one parcel wrapped or stored at a time | 207 | 250 | 243 | 199 | 173 | 185 |
+| That, with a collection after each parcel | | | | 194 | 177 | 186 |
+| That, with `GOGC=1000` instead | | | | 207 | 184 | 176 |
 
 ## The archive
 
