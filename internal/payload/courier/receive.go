@@ -93,11 +93,11 @@ func (c *Courier) assemble(now time.Duration) {
 		var missing []slotKey
 		p := slices.Grow(c.gathering, len(a.keys))[:len(a.keys)]
 		defer func() { clear(p); c.gathering = p[:0] }()
-		for i, key := range a.keys {
-			if r := c.find(a.head.Slot, key); r.here() {
+		for i, r := range c.findAll(a.head.Slot, a.keys) {
+			if r.here() {
 				p[i] = r.Piece
 			} else {
-				missing = append(missing, slotKey{a.head.Slot, key})
+				missing = append(missing, slotKey{a.head.Slot, a.keys[i]})
 			}
 		}
 		if c.watches.begin(&a.watch, missing); len(missing) == 0 {

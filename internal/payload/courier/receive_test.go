@@ -72,3 +72,21 @@ func BenchmarkManifestsAheadOfTheirPieces(b *testing.B) {
 		require.EqualValues(b, 10, c.Counts.Arrived)
 	}
 }
+
+// BenchmarkManifestsOfKnownPieces goes round many tables, since a relay's caches are cold by its next bid.
+func BenchmarkManifestsOfKnownPieces(b *testing.B) {
+	var couriers []*Courier
+	var manifests []*Message
+	all := numbered(41_000)
+	for range 40 {
+		couriers = append(couriers, New(1, deaf{}, 160<<20))
+		couriers[len(couriers)-1].Receive(0, 0, chunkOf(all))
+	}
+	slices.SortFunc(all, func(a, b payload.Piece) int { return slices.Compare(a.Name[:], b.Name[:]) })
+	for p := range slices.Chunk(all, 1000) {
+		manifests = append(manifests, manifestOf(p))
+	}
+	for i := 0; b.Loop(); i++ {
+		couriers[i%len(couriers)].Receive(0, 0, manifests[i%len(manifests)])
+	}
+}

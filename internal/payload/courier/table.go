@@ -91,7 +91,7 @@ func (w whole) bytes() int { return recordBytes + len(w.bid.Header) + len(w.piec
 // it drops those that have gone unused for longest.
 type Table struct {
 	limit, bytes int
-	records      map[slotKey]*record
+	records      index
 	payloads     map[auction.Ref]whole
 	// public lists the records that are so.
 	public []*record
@@ -105,14 +105,33 @@ type Table struct {
 
 // NewTable returns a table of about so many bytes at most. It copies no piece, so none may be part of a larger buffer.
 func NewTable(limit int) *Table {
-	t := &Table{limit: limit, records: map[slotKey]*record{}, payloads: map[auction.Ref]whole{}, watches: watches{}}
+	t := &Table{limit: limit, records: index{}, payloads: map[auction.Ref]whole{}, watches: watches{}}
 	t.Age()
 	return t
 }
 
 // find returns a piece's record, or nil.
 func (t *Table) find(slot auction.Slot, key Key) *record {
-	r := t.records[slotKey{slot, key}]
+	name := slotKey{slot, key}
+	return t.use(t.records[name.place()].ifFor(name))
+}
+
+// findAll is find for many keys. It takes each step for all of them in turn, so that their cache misses overlap.
+func (t *Table) findAll(slot auction.Slot, keys []Key) []*record {
+	places, found := make([]uint64, len(keys)), make([]*record, len(keys))
+	for i, key := range keys {
+		places[i] = slotKey{slot, key}.place()
+	}
+	for i, place := range places {
+		found[i] = t.records[place]
+	}
+	for i, r := range found {
+		found[i] = t.use(r.ifFor(slotKey{slot, keys[i]}))
+	}
+	return found
+}
+
+func (t *Table) use(r *record) *record {
 	if r != nil {
 		r.used = t.young
 	}
@@ -137,7 +156,7 @@ func (t *Table) ensure(slot auction.Slot, key Key) *record {
 
 func (t *Table) insert(key slotKey) *record {
 	r := &record{key: key, used: t.young}
-	t.records[key], t.young.records = r, append(t.young.records, r)
+	t.records[key.place()], t.young.records = r, append(t.young.records, r)
 	t.charge(r.bytes())
 	return r
 }
