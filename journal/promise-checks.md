@@ -171,3 +171,36 @@ efbdecb closed that gap: a feed is current once its head is in the slot before t
 with fresh seeds and both checkers: 433 slots, 200 of them with random faults. There was no violation, the slowest payload took 705 ms, and none of the
 434 rounds inside P5's conditions split. The two `faults` runs had seeds 36118154 and 433926395. The runs on separate machines were not repeated.
 The only later change to the relay, c7575a0, stops it signing headers ahead where `GOMAXPROCS` is set.
+
+## Late blocks, outages and collateral, after 86bbd86d
+
+A model that wrote none of the code ran three to six real relays on four cores, with its own clients, beacon nodes and judge. Runs were in Gloas and Fulu,
+with small blocks and ones of 1,000 transactions. The judge's main rules were seen to fire on a falsified record. Rates were far below the peak, and no clock was wrong.
+
+| Found | At | Fixed by |
+|---|---|---|
+| **P3.** Every relay was paused while its node hung up and saw a reorg. On waking, relays served the abandoned parent, up to a second after the reorg, in about one try of four | 86bbd86d | 85ab1483 |
+| A false `abandoned_parent` with no restart: every node was down while the chain came back to that parent | 86bbd86d | 0b9bbf3d |
+| A false `unknown_parent` at a relay that was cut off, though its own node had come back to that parent | 86bbd86d | 85ab1483 |
+| K20, on running relays: the envelope took 1.9 s, as it waited for the new roster's quorum | 86bbd86d | a22a371e |
+| A Fulu block that was bid at two values, and passed at the signed one, was listed as sold for the higher | e2298b46 | a1749419 |
+| A restored voter showed no pending repair before it voted. Wiping the next voter on that word lost a signed slot | edb82c67 | fdfd2c92 |
+
+Random faults had not shown the first, since they never paused a relay and closed its node's stream together. After 85ab1483, 60 scripted outages gave no wrong answer.
+
+Delivery had not been tried at a relay that was just wiped, or near the cut-off. These are from 86bbd86d, with 12 s slots and five regions 40 to 180 ms apart.
+
+| The signed block | Gloas envelope, ms | Fulu payload, ms |
+|---|---|---|
+| Comes at 2.4 s, just after the relay that served it and one more have failed | 86 to 108 | |
+| The same at 2.9 s. In Gloas the time counts from the votes at 3 s | 121, 140 | 498 to 506 |
+| Goes to the relay that served it, once that is ready on an empty disk | 285 | 548 |
+| Goes there at 2.9 s, and a second relay was wiped too | 68 | 523 |
+
+Not fixed:
+
+- If a proposer's two blocks split the vote, neither is released, and both builders' collateral stays on hold until a verdict comes.
+- With five relays on one core, one envelope of 13 took just over 1 s amid link faults, and 1 of 100 reads, sent 20 at a time, got 503.
+
+An earlier check had failed on one unsold slot, with a reorg and two stuttering relays. Its record shows only true answers. The cores were full,
+the one timely bid on the new parent took 1.3 s to store, and the proposer had by then stopped asking. The rule that failed is unchanged.
