@@ -76,6 +76,7 @@ func (q *Queue) Validate(ctx context.Context, block Block) error {
 	case err != nil || progress.Stage == turns.Ended:
 		return errBusy
 	}
+	q.simulator.logger.Debug("simulating", "block", block.Bid.Rank.BlockHash.String(), "believed", block.Believed)
 	updates := make(chan turns.Progress, 2)
 	go t.hold(context.WithoutCancel(ctx), updates)
 	// A node goes on with a block whose caller has left, so one that is beaten now still keeps its place.
