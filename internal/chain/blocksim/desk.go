@@ -49,12 +49,13 @@ func newDesk(peers rpc.Peers) *desk {
 // answer holds the report of a bid that waits until it has news, or it is time for the next report.
 func (d *desk) answer(ctx context.Context, _ roster.RelayID, r report) (turns.Progress, error) {
 	for refresh := time.After(turns.Refresh); ; {
-		progress, changed, err := d.take(r)
+		progress, changed, opens, err := d.take(r)
 		if err != nil || progress.Stage != turns.Waiting {
 			return progress, err
 		}
 		select {
 		case <-changed:
+		case <-opens:
 		case <-refresh:
 			return progress, nil
 		case <-ctx.Done():
@@ -63,24 +64,27 @@ func (d *desk) answer(ctx context.Context, _ roster.RelayID, r report) (turns.Pr
 	}
 }
 
-func (d *desk) take(r report) (_ turns.Progress, changed <-chan struct{}, _ error) {
+func (d *desk) take(r report) (_ turns.Progress, changed <-chan struct{}, opens <-chan time.Time, _ error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	l := d.lines[r.Simulator]
 	if l == nil {
 		if maps.DeleteFunc(d.lines, func(_ auction.Hash, l *line) bool { return time.Since(l.usedAt) > lineLife }); len(d.lines) >= maxLines {
-			return turns.Progress{}, nil, errors.New("too many simulators")
+			return turns.Progress{}, nil, nil, errors.New("too many simulators")
 		}
 		l = &line{changed: make(chan struct{})}
 		d.lines[r.Simulator] = l
 	}
-	before := l.Changes
-	progress := l.Report(time.Since(d.born), r.Ticket, r.Progress)
+	before, now := l.Changes, time.Since(d.born)
+	progress := l.Report(now, r.Ticket, r.Progress)
 	if l.usedAt = time.Now(); l.Changes != before {
 		close(l.changed)
 		l.changed = make(chan struct{})
 	}
-	return progress, l.changed, nil
+	if l.OpensAt > now {
+		opens = time.After(l.OpensAt - now)
+	}
+	return progress, l.changed, opens, nil
 }
 
 func (d *desk) valid(bid *auction.Bid) {

@@ -115,6 +115,8 @@ type bar struct {
 type Line struct {
 	// Changes grows whenever a ticket's stage does.
 	Changes uint64
+	// OpensAt, if it is still to come, is when a report may next start a block though nothing else has changed.
+	OpensAt time.Duration
 
 	now time.Duration
 	// open and ended are each oldest first.

@@ -106,3 +106,13 @@ func TestAFullLaneLeavesRoomInTheOthers(t *testing.T) {
 	}
 	require.Equal(t, Running, l.Report(0, worth(1), Progress{}).Stage)
 }
+
+func TestTheLastPlaceOpensHalfwayThroughTheBlockBefore(t *testing.T) {
+	var l Line
+	l.capacity.note(0, blockTime, 100e6, 1)
+	require.Equal(t, Running, l.Report(0, worth(1), Progress{}).Stage)
+	require.Equal(t, Waiting, l.Report(tick, worth(2), Progress{}).Stage)
+	require.Equal(t, Waiting, l.Report(2*tick, worth(3), Progress{}).Stage)
+	require.Equal(t, blockTime/2, l.OpensAt)
+	require.Equal(t, Running, l.Report(blockTime/2, worth(3), Progress{}).Stage)
+}

@@ -1,6 +1,9 @@
 package turns
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // next returns a ticket that may start now, or nil.
 func (l *Line) next() *entry {
@@ -25,7 +28,9 @@ func (l *Line) next() *entry {
 	// Only believed bids count against believed bids, so no other can keep the best one waiting.
 	limit := l.capacity.limit(l.now)
 	if first[Believed] != nil && placed[Believed] < limit {
-		return first[Believed]
+		if l.OpensAt = l.nextStart(begun, limit); l.now >= l.OpensAt {
+			return first[Believed]
+		}
 	}
 	for lane := Listed; lane < lanes; lane++ {
 		due := placed[lane] == 0 && (all < limit || l.now >= l.restsUntil[lane])
@@ -34,6 +39,22 @@ func (l *Line) next() *entry {
 		}
 	}
 	return nil
+}
+
+// nextStart spreads the last half of the places over the time until one is free again.
+// Blocks that start together end together, and a bid that just misses them would wait for a whole run.
+func (l *Line) nextStart(begun []*entry, limit int) time.Duration {
+	var starts []time.Duration
+	for _, e := range begun {
+		if e.Lane == Believed && e.hasPlace() {
+			starts = append(starts, e.startedAt)
+		}
+	}
+	if len(starts) < max(limit/2, 1) {
+		return 0
+	}
+	latest := slices.Max(starts)
+	return latest + (slices.Min(starts)+l.capacity.usual-latest)/time.Duration(limit-len(starts)+1)
 }
 
 // hasWaitedAlone keeps a few senders of blocks that hang from shutting the rest out of a simulator that may be idle.

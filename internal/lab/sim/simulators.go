@@ -108,10 +108,14 @@ func (t *ticket) leave(verdict turns.Verdict) {
 }
 
 func (t *ticket) tell() turns.Progress {
-	before := t.simulator.line.Changes
-	answer := t.simulator.line.Report(t.world.now, t.Ticket, t.Progress)
-	if t.simulator.line.Changes != before {
+	line := &t.simulator.line
+	before, opensAt := line.Changes, line.OpensAt
+	answer := line.Report(t.world.now, t.Ticket, t.Progress)
+	if line.Changes != before {
 		t.simulator.wake()
+	}
+	if line.OpensAt != opensAt && line.OpensAt > t.world.now {
+		t.world.after(line.OpensAt-t.world.now, t.simulator.wake)
 	}
 	return answer
 }
