@@ -175,6 +175,7 @@ func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, job admission
 		Staged: func(upload replication.Upload) { r.driver.step(node.Staged{Request: job.Request, Upload: upload}) },
 		Pledged: func(upload replication.Upload) {
 			mayBeServed(upload.Bid)
+			r.logStep("pledged", offer.Trace.BlockHash)
 			r.driver.step(node.Staged{Request: job.Request, Upload: upload, Pledge: true})
 		},
 	})

@@ -19,6 +19,7 @@ func (a *Admission) mayWin(w *waiting, bid *auction.Bid) bool {
 // pledge has a bid stored and served while it is simulated.
 func (a *Admission) pledge(w *waiting, upload replication.Upload) {
 	w.staged = upload.Bid
+	a.overtake(upload.Bid) // a follower is not sent its own Valid
 	a.config.Lanes.Valid(upload.Bid)
 	a.config.Replicator.Pledge(upload, w.holders)
 }

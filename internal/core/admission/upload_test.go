@@ -9,6 +9,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/lanes"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 )
@@ -50,6 +51,19 @@ func TestABuilderCannotFillTheSimulatorOnLoans(t *testing.T) {
 
 	r.finish(0, nil)
 	assert.Equal(t, []host.RequestID{3*maxStaged - 1}, r.asked(), "its best goes once a check has ended")
+}
+
+func TestABuildersBeatenPledgesHoldItsNextBidBackAtNoRelay(t *testing.T) {
+	r := newRelay()
+	r.config.Lanes = lanes.New(r.Host, r.config.Window, nil)
+	for n := range uint64(3 * maxUnproven) {
+		r.hear(1, &message.Loan{Open: true})
+		request := r.offer(listed(1), 1+n)
+		require.Equal(t, []host.RequestID{request}, r.asked())
+		upload := r.uploadOf(request, 0)
+		upload.Bid.Pledged = true
+		r.step(func() { r.Staged(request, upload) })
+	}
 }
 
 // A follower hears what strangers have stored elsewhere only with a grant.
