@@ -2,6 +2,7 @@ package codec
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -105,6 +106,33 @@ func TestDamagedEncodingsAreRefused(t *testing.T) {
 	} {
 		assert.ErrorIs(t, Unmarshal(data, new(everything)), ErrMalformed, name)
 	}
+}
+
+func fits[Narrow any, Wide int64 | uint64](t *testing.T, n Wide) bool {
+	t.Helper()
+	var got [3]Narrow // its neighbours show a write that is too wide
+	if Unmarshal(Marshal(&n), &got[1]) != nil {
+		return false
+	}
+	return assert.Equal(t, fmt.Sprint([3]Wide{1: n}), fmt.Sprint(got))
+}
+
+func TestIntegersOfEachWidthKeepToTheirRange(t *testing.T) {
+	for most, fits := range map[int64]func(*testing.T, int64) bool{math.MaxInt8: fits[int8, int64], math.MaxInt16: fits[int16, int64], math.MaxInt32: fits[int32, int64]} {
+		assert.Equal(t, []bool{false, true, true, false}, []bool{fits(t, -most-2), fits(t, -most-1), fits(t, most), fits(t, most+1)}, most)
+	}
+	for most, fits := range map[uint64]func(*testing.T, uint64) bool{math.MaxUint8: fits[uint8, uint64], math.MaxUint16: fits[uint16, uint64], math.MaxUint32: fits[uint32, uint64]} {
+		assert.Equal(t, []bool{true, false}, []bool{fits(t, most), fits(t, most+1)}, most)
+	}
+}
+
+func TestALongSliceGrowsAsItIsRead(t *testing.T) {
+	var sent, got []everything
+	for i := range uint64(2000) {
+		sent = append(sent, everything{Next: &everything{Large: i}})
+	}
+	require.NoError(t, Unmarshal(Marshal(&sent), &got))
+	assert.Equal(t, sent, got)
 }
 
 func TestAMemberMayHoldAnotherButNotNil(t *testing.T) {

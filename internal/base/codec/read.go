@@ -10,8 +10,8 @@ import (
 const (
 	// maxDepth bounds the nesting of structs, and so the stack.
 	maxDepth = 16
-	// trustedItems is how many items of a slice get room before they have been read.
-	trustedItems = 16
+	// trustedBytes is how much room a slice's items get before they have been read.
+	trustedBytes = 2 << 10
 )
 
 // reader fills zero values. After a failure it reads only zeros.
@@ -22,56 +22,56 @@ type reader struct {
 	err   error
 }
 
-func (r *reader) value(f *form, v reflect.Value) {
+func (r *reader) value(f *form, at address) {
 	switch f.shape {
 	case boolShape:
-		v.SetBool(r.bool())
+		*(*bool)(at) = r.bool()
 	case unsignedShape:
 		n := r.uvarint()
-		r.require(!v.OverflowUint(n))
-		v.SetUint(n)
+		f.setInteger(at, n)
+		r.require(f.unsigned(at) == n)
 	case signedShape:
 		zigzag := r.uvarint()
 		n := int64(zigzag>>1) ^ -int64(zigzag&1)
-		r.require(!v.OverflowInt(n))
-		v.SetInt(n)
+		f.setInteger(at, uint64(n))
+		r.require(f.signed(at) == n)
 	case stringShape:
-		v.SetString(string(r.take(r.count())))
+		*(*string)(at) = string(r.take(r.count()))
 	case byteArrayShape:
-		copy(v.Bytes(), r.take(v.Len()))
+		copy(f.bytes(at), r.take(f.length))
 	case byteSliceShape:
 		if count := r.count(); count > 0 {
-			v.SetBytes(bytes.Clone(r.take(count)))
+			*(*[]byte)(at) = bytes.Clone(r.take(count))
 		}
 	case arrayShape:
-		for i := range v.Len() {
-			r.value(f.item, v.Index(i))
+		for i := range f.length {
+			r.value(f.item, f.itemAt(at, i))
 		}
 	case sliceShape:
-		r.slice(f.item, v)
+		r.slice(f, at)
 	case pointerShape:
 		if r.bool() {
-			v.Set(reflect.New(v.Type().Elem()))
-			r.value(f.item, v.Elem())
+			*(*address)(at) = reflect.New(f.item.kind).UnsafePointer()
+			r.value(f.item, *(*address)(at))
 		}
 	case structShape:
-		r.fields(f.fields, v)
+		r.fields(f.fields, at)
 	case unionShape:
 		if member := r.member(); r.err == nil {
-			v.Set(member)
+			f.reflect(at).Set(member)
 		}
 	}
 }
 
 // fields leaves at zero those that an older sender lacks, and skips those that a newer one added.
-func (r *reader) fields(fields []field, v reflect.Value) {
+func (r *reader) fields(fields []field, at address) {
 	own := r.take(r.count())
 	after := r.rest
 	r.rest, r.depth = own, r.depth+1
 	r.require(r.depth <= maxDepth)
 	for _, field := range fields {
 		if len(r.rest) > 0 {
-			r.value(field.form, v.Field(field.index))
+			r.value(field.form, field.in(at))
 		} else {
 			r.require(field.shape != unionShape) // its zero is nil, which no receiver expects
 		}
@@ -82,13 +82,14 @@ func (r *reader) fields(fields []field, v reflect.Value) {
 }
 
 // slice leaves an empty slice nil. It grows only as items turn up, so a false count costs little memory.
-func (r *reader) slice(item *form, v reflect.Value) {
-	count := r.count()
-	v.Grow(min(count, trustedItems))
+func (r *reader) slice(f *form, at address) {
+	count, list := r.count(), (*slice)(at)
 	for i := 0; i < count && r.err == nil; i++ {
-		v.Grow(1)
-		v.SetLen(i + 1)
-		r.value(item, v.Index(i))
+		if i == list.room {
+			f.reflect(at).Grow(min(count-i, trustedBytes/int(f.item.size+1)+1))
+		}
+		list.count++
+		r.value(f.item, f.itemAt(list.first, i))
 	}
 }
 
@@ -114,6 +115,10 @@ func (r *reader) take(size int) (taken []byte) {
 }
 
 func (r *reader) uvarint() uint64 {
+	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 {
+		r.rest = rest[1:]
+		return uint64(rest[0])
+	}
 	n, size := binary.Uvarint(r.rest)
 	if r.require(size > 0) {
 		r.rest = r.rest[size:]

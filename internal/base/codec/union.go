@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 )
 
 const tagSize = 2
@@ -52,8 +53,21 @@ func (u *Union) Kinds() (kinds []reflect.Type) {
 	return kinds
 }
 
+// A draft has room for nearly any message, which then takes one allocation.
+type draft [4 << 10]byte
+
+var drafts = sync.Pool{New: func() any { return new(draft) }}
+
 // Marshal encodes v. It panics unless v points to a member.
-func (u *Union) Marshal(v any) []byte { return u.Append(make([]byte, 0, usualSize), v) }
+func (u *Union) Marshal(v any) []byte {
+	room := drafts.Get().(*draft)
+	defer drafts.Put(room)
+	data := u.Append(room[:0], v)
+	if len(data) <= len(room) {
+		return slices.Clone(data)
+	}
+	return data
+}
 
 // Append adds the encoding of v to dst.
 func (u *Union) Append(dst []byte, v any) []byte {
@@ -61,7 +75,7 @@ func (u *Union) Append(dst []byte, v any) []byte {
 	if m == nil {
 		panic(fmt.Sprintf("codec: %T was not added to the union", v))
 	}
-	return m.form.write(binary.BigEndian.AppendUint16(dst, m.tag), reflect.ValueOf(v).Elem(), u)
+	return m.form.write(binary.BigEndian.AppendUint16(dst, m.tag), addressIn(v), u)
 }
 
 // Unmarshal decodes all of data, and returns a pointer to a member.
@@ -94,6 +108,6 @@ func (r *reader) member() (pointer reflect.Value) {
 		return pointer
 	}
 	pointer = reflect.New(m.kind)
-	r.value(m.form, pointer.Elem())
+	r.value(m.form, pointer.UnsafePointer())
 	return pointer
 }

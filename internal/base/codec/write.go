@@ -2,54 +2,54 @@ package codec
 
 import (
 	"encoding/binary"
-	"reflect"
 	"slices"
 )
 
-// write appends v, which must be addressable.
-func (f *form) write(dst []byte, v reflect.Value, union *Union) []byte {
+func (f *form) write(dst []byte, at address, union *Union) []byte {
 	switch f.shape {
 	case boolShape:
-		return appendBool(dst, v.Bool())
+		return appendBool(dst, *(*bool)(at))
 	case unsignedShape:
-		return binary.AppendUvarint(dst, v.Uint())
+		return binary.AppendUvarint(dst, f.unsigned(at))
 	case signedShape:
-		return binary.AppendVarint(dst, v.Int())
+		return binary.AppendVarint(dst, f.signed(at))
 	case stringShape:
-		return append(appendCount(dst, v), v.String()...)
+		return appendCounted(dst, *(*string)(at))
 	case byteArrayShape:
-		return append(dst, v.Bytes()...)
+		return append(dst, f.bytes(at)...)
 	case byteSliceShape:
-		return append(appendCount(dst, v), v.Bytes()...)
+		return appendCounted(dst, *(*[]byte)(at))
 	case arrayShape:
-		return f.writeItems(dst, v, union)
+		return f.writeItems(dst, at, f.length, union)
 	case sliceShape:
-		return f.writeItems(appendCount(dst, v), v, union)
+		list := (*slice)(at)
+		return f.writeItems(binary.AppendUvarint(dst, uint64(list.count)), list.first, list.count, union)
 	case pointerShape:
-		if dst = appendBool(dst, !v.IsNil()); v.IsNil() {
+		target := *(*address)(at)
+		if dst = appendBool(dst, target != nil); target == nil {
 			return dst
 		}
-		return f.item.write(dst, v.Elem(), union)
+		return f.item.write(dst, target, union)
 	case structShape:
-		return f.writeStruct(dst, v, union)
+		return f.writeStruct(dst, at, union)
 	default:
-		return union.Append(dst, v.Interface())
+		return union.Append(dst, f.reflect(at).Interface())
 	}
 }
 
-func (f *form) writeItems(dst []byte, list reflect.Value, union *Union) []byte {
-	for i := range list.Len() {
-		dst = f.item.write(dst, list.Index(i), union)
+func (f *form) writeItems(dst []byte, first address, count int, union *Union) []byte {
+	for i := range count {
+		dst = f.item.write(dst, f.itemAt(first, i), union)
 	}
 	return dst
 }
 
 // writeStruct leaves one byte for the size, and moves the fields up if it takes more.
-func (f *form) writeStruct(dst []byte, v reflect.Value, union *Union) []byte {
+func (f *form) writeStruct(dst []byte, at address, union *Union) []byte {
 	start := len(dst)
 	dst = append(dst, 0)
 	for _, field := range f.fields {
-		dst = field.write(dst, v.Field(field.index), union)
+		dst = field.write(dst, field.in(at), union)
 	}
 	var size [binary.MaxVarintLen64]byte
 	width := binary.PutUvarint(size[:], uint64(len(dst)-start-1))
@@ -59,8 +59,8 @@ func (f *form) writeStruct(dst []byte, v reflect.Value, union *Union) []byte {
 	return dst
 }
 
-func appendCount(dst []byte, list reflect.Value) []byte {
-	return binary.AppendUvarint(dst, uint64(list.Len()))
+func appendCounted[T string | []byte](dst []byte, data T) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(data))), data...)
 }
 
 func appendBool(dst []byte, set bool) []byte {

@@ -33,6 +33,8 @@ type Roster struct {
 	followers [][]RelayID
 	allVoters []RelayID
 	unseated  []RelayID
+	// regions is by id. Every message asks for dozens, which a map is too slow for.
+	regions []Region
 }
 
 // New checks that members fill regions 0 to n-1, each with an odd number of voters.
@@ -54,6 +56,7 @@ func New(members []Member) (*Roster, error) {
 			return nil, fmt.Errorf("two relays have the id %d", m.ID)
 		}
 		r.members[m.ID] = m
+		r.regions = append(append(r.regions, make([]Region, int(m.ID)-len(r.regions))...), m.Region)
 		if m.Voter {
 			r.voters[m.Region] = append(r.voters[m.Region], m.ID)
 			r.allVoters = append(r.allVoters, m.ID)
@@ -80,7 +83,12 @@ func (r *Roster) Member(id RelayID) (Member, bool) {
 }
 
 // RegionOf returns the region of a member.
-func (r *Roster) RegionOf(id RelayID) Region { return r.members[id].Region }
+func (r *Roster) RegionOf(id RelayID) Region {
+	if int(id) >= len(r.regions) {
+		return 0
+	}
+	return r.regions[id]
+}
 
 // Regions returns the number of regions.
 func (r *Roster) Regions() Region { return Region(len(r.voters)) }

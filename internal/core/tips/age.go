@@ -60,7 +60,7 @@ func (t *Table) HeardAt(voter roster.RelayID) time.Duration {
 // VouchedAt returns the last instant at which some connected node is known to have had an auction's parent on its chain.
 // The few that have it may be hung, so they do not count against a quorum that has another block in its place.
 func (t *Table) VouchedAt(key auction.Key) time.Duration {
-	if t.quorum(func(tip *Tip) bool { return tip.isElsewhere(key) || tip.abandons(key) }) {
+	if slices.Contains(t.left, key.Bare()) && t.quorum(func(tip *Tip) bool { return tip.isElsewhere(key) || tip.abandons(key) }) {
 		return freshness.Never
 	}
 	if t.own.vouches(key) {

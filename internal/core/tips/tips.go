@@ -41,6 +41,8 @@ type Table struct {
 	speaks bool
 	// announced has, once each, the auctions that any feed announces, and doubted the bare keys of those that any doubts.
 	announced, doubted []auction.Key
+	// left has the bare keys of those that any has abandoned, or has another block in place of.
+	left []auction.Key
 	// revived are the auctions that this relay's feed has abandoned, and then found on the chain again or only doubted.
 	revived []auction.Key
 	tips    []Tip // in the order of roster.AllVoters
@@ -144,7 +146,7 @@ func (t *Table) reviseOwn(wall time.Duration, force bool) {
 }
 
 func (t *Table) index() {
-	t.announced, t.doubted = t.announced[:0], t.doubted[:0]
+	t.announced, t.doubted, t.left = t.announced[:0], t.doubted[:0], t.left[:0]
 	note := func(words []auction.Word) {
 		for _, w := range words {
 			if isLive(w) && !slices.Contains(t.announced, w.Key) {
@@ -152,6 +154,9 @@ func (t *Table) index() {
 			}
 			if w.Stance >= auction.Doubtful && !slices.Contains(t.doubted, w.Key.Bare()) {
 				t.doubted = append(t.doubted, w.Key.Bare())
+			}
+			if (w.Elsewhere || w.Stance.IsAbandoned()) && !slices.Contains(t.left, w.Key.Bare()) {
+				t.left = append(t.left, w.Key.Bare())
 			}
 		}
 	}

@@ -214,7 +214,7 @@ func (t *Table) settledFrom(a *attempt) message.Milli {
 
 // open reports whether an attempt may yet change the winner of some moment.
 func (t *Table) open(a *attempt) bool {
-	return t.earliest(a, promised) < t.settledFrom(a) && a.latest() >= t.now()-lifetime
+	return a.latest() >= t.now()-lifetime && t.earliest(a, promised) < t.settledFrom(a)
 }
 
 func (a *attempt) withdrawnSince(at message.Milli) bool {
