@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 const (
 	// launchBytes is what a bid's messages, checks and syncs cost, in bytes of payload.
 	launchBytes = 100_000
+	// Bids of restBytes, or of a size not yet known, leave a whole backlog apart. longestRest leaves a waiting bid time for its turn.
+	restBytes, longestRest = 1 << 20, waitLimit * 5 / 6
 	// An upload is passed over if it reports no bytes for stall, or is unfinished after uploadHold. Only its
 	// builder says when it ends. Neither is less than the delay, since slow relays make slow uploads too.
 	stall, uploadHold = wantRefresh, 200 * time.Millisecond
@@ -56,8 +59,8 @@ type flights struct {
 	gauge
 	room room
 	list []*flight
-	// launchedAt is when the latest bid was granted.
-	launchedAt time.Duration
+	// launchedAt is when the latest bid was granted. No other is before restUntil.
+	launchedAt, restUntil time.Duration
 }
 
 func (fs *flights) launch(from roster.RelayID, key auction.Key, rank auction.Rank) *flight {
@@ -169,10 +172,19 @@ func (fs *flights) onTrial(key auction.Key, rank *auction.Rank) bool {
 	})
 }
 
+// rest spaces the grants of large bids while the network is short of CPU. Its queues must drain, or no relay could serve.
+func (fs *flights) rest() {
+	rest := min(fs.Peers.Backlog()*time.Duration(cmp.Or(fs.usualBytes, restBytes))/restBytes, longestRest)
+	if fs.restUntil = max(fs.restUntil, fs.launchedAt+rest); rest > uploadHold {
+		fs.room.noneUntil = fs.Now + delayMemory
+	}
+}
+
 // load returns the bytes in flight, how many bids are being uploaded, and when either changes by itself.
 func (fs *flights) load() (bytes, uploads int, changesAt time.Duration) {
 	fs.list = slices.DeleteFunc(fs.list, fs.forget)
 	fs.update(fs.Now, fs.Peers.SharedLateness(fs.Now))
+	fs.rest()
 	changesAt = host.Forever
 	for _, f := range fs.list {
 		weight, until := f.bytes, f.weighsUntil

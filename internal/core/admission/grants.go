@@ -62,7 +62,7 @@ func (a *Admission) advance(q *queue) {
 	q.unansweredSince = min(q.unansweredSince, a.Now)
 	silence := a.Now - q.unansweredSince
 	// A stranger waits for a grant, which alone tells a follower what strangers have stored elsewhere.
-	if a.lent && best.account.class != stranger || silence > schedulerSilence && a.Now >= q.nextUnasked {
+	if a.lent && best.account.class != stranger || silence > schedulerSilence+a.Peers.Backlog() && a.Now >= q.nextUnasked {
 		q.nextUnasked = a.Now + probeAfter
 		a.useGrant(best)
 		a.advance(q)

@@ -48,10 +48,13 @@ type scheduler struct {
 	// borrowers are the relays that sent the latest bids, and lent says whether they may send the next unasked.
 	borrowers []roster.RelayID
 	lent      bool
+	// inUse is set if a relay has reported to this scheduler since its last loan. One that has been replaced sees an empty window, and must not go on lending it.
+	inUse bool
 }
 
 func (s *scheduler) onWant(from host.Route, m *message.Want) {
 	latest := want{Want: *m, from: from, at: s.Now, since: s.Now}
+	s.inUse = true
 	at := slices.IndexFunc(s.wants, func(w want) bool { return w.from.Peer == from.Peer && w.Key == m.Key })
 	switch {
 	case !m.Valid && s.unproven(m.Rank.Builder) >= maxUnproven:
@@ -87,6 +90,7 @@ func (s *scheduler) unproven(builder auction.PublicKey) int {
 
 func (s *scheduler) onSent(from host.Route, m *message.Sent) {
 	s.correct(from.Peer, m)
+	s.inUse = true
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return w.from.Peer == from.Peer && w.Rank == m.Rank })
 	if !slices.Contains(s.borrowers, from.Peer) {
 		s.borrowers = append(s.borrowers[max(len(s.borrowers)+1-maxBorrowers, 0):], from.Peer)
@@ -106,14 +110,15 @@ func (s *scheduler) grant() {
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return s.Now-w.at > wantLife || s.bar(w.Key).Beats(&w.Rank) })
 	bytes, uploads, changesAt := s.load()
 	s.WakeAt(changesAt)
-	if calm := len(s.wants) == 0 && uploads == 0 && bytes+max(s.usualBytes, launchBytes) <= windowAt(s.foreseen()); calm != s.lent {
-		s.lent = calm
+	calm := len(s.wants) == 0 && uploads == 0 && s.Due(s.restUntil) && bytes+max(s.usualBytes, launchBytes) <= windowAt(s.foreseen())
+	if calm != s.lent && (s.inUse || !calm) {
+		s.lent, s.inUse = calm, s.inUse && !calm
 		s.Broadcast(s.borrowers, &message.Loan{Open: calm, Room: s.room.at(s.Now)})
 	}
 	best, found := s.best()
 	// Waiting is for choosing among bids that top each other, so one that stays on top waits less.
 	onTop := max(best.since, s.launchedAt) + max(gap(bytes, s.delay), s.foreseen())/haste
-	if !found || uploads >= maxUploads || !s.Due(min(s.launchedAt+gap(bytes, s.foreseen()), onTop)) {
+	if !found || uploads >= maxUploads || !s.Due(max(min(s.launchedAt+gap(bytes, s.foreseen()), onTop), s.restUntil)) {
 		return
 	}
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return w.Key == best.Key && w.from.Peer == best.from.Peer })

@@ -210,7 +210,7 @@ func (d *Deliverer) claimSlot(b *block) (won bool, lost *auction.Refusal) {
 	if v.refusal == nil && (v.late || d.mayClaim(b)) && d.Due(v.nextRound) {
 		claim := &message.Claim{Asked: d.Stamp(), Slot: b.Key.Slot, Proposer: b.Proposer, Root: b.Root, Probe: v.late, Sale: b.sale(), Pledges: v.pledges}
 		d.Canvass(claim, v.votes.Unexpired(d.Now), v.rounds > 1)
-		v.rounds, v.nextRound = v.rounds+1, d.After(claimRetry)
+		v.rounds, v.nextRound = v.rounds+1, d.After(claimRetry+d.Peers.Queueing())
 	}
 	if slot := b.Key.Slot; v.late && v.refusal != equivocation && d.awaitsEnvelope(slot) {
 		d.WakeAt(d.Now + d.lastEnvelope(slot) - d.NetworkTime)

@@ -83,8 +83,11 @@ func (d *Deliverer) patience(holder host.Route) time.Duration {
 	if holder.Peer == d.Self.ID {
 		return fetchSlack - 1 // before its neighbours
 	}
-	return d.RoundTripTo(holder.Peer) + fetchSlack
+	return d.RoundTripTo(holder.Peer) + fetchSlack + d.queued()
 }
+
+// queued is how long a payload may wait for cores. It has one hop to make, and goes ahead of bids.
+func (d *Deliverer) queued() time.Duration { return d.Peers.Backlog() / 4 }
 
 // fetchAgain is for a block whose payload has not stayed in memory while it waited.
 func (d *Deliverer) fetchAgain(root auction.Hash) {

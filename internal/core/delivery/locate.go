@@ -144,7 +144,7 @@ func (d *Deliverer) askVoters(s *search, settled func(roster.RelayID) bool) (ask
 	}
 	d.Canvass(&s.question, settled, s.rounds > 0)
 	d.Broadcast(slices.DeleteFunc(slices.Clone(d.Roster.Unseated()), s.replied), &s.question)
-	s.rounds, s.nextRound = s.rounds+1, d.After(locateRetry)
+	s.rounds, s.nextRound = s.rounds+1, d.After(locateRetry+d.Peers.Queueing())
 	return true
 }
 

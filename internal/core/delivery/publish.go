@@ -112,7 +112,7 @@ func (d *Deliverer) startRound(b *block, p *publication) {
 	if p.rounds == 0 {
 		p.startedAt, p.doubtAt, p.verdicts = d.Now, d.Now+submitPause, map[roster.RelayID]auction.Verdict{}
 	}
-	p.rounds, p.nextRound = p.rounds+1, d.After(publishPatience)
+	p.rounds, p.nextRound = p.rounds+1, d.After(publishPatience+d.queued())
 	job := Publish{PublishFor: message.PublishFor{Slot: b.Key.Slot, Proposer: b.Proposer, Root: b.Root, Block: b.Bytes, By: d.lastEnvelope(b.Key.Slot)}}
 	if !p.alone {
 		job.Bid, job.By, job.Supported = b.fetch.bid, d.releaseBy(&b.SignedBlock), d.isSupported(&b.SignedBlock)

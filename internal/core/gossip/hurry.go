@@ -28,7 +28,7 @@ func (g *Gossip) Hurry(moment time.Duration) {
 	if g.polledSince() < g.hurriedAt {
 		wait = slowestHurry
 	}
-	wait += h.Peers.Queueing(h.Now)
+	wait += min(h.Peers.Queueing(), longestRound)
 	first := g.Visibility.Proves(g.wanted) && h.Due(g.wantedAt+2*hurryInterval) || h.Now >= g.wantedAt+wantLimit
 	if first {
 		g.wanted, g.wantedAt = moment, h.Now

@@ -27,7 +27,7 @@ func (g *Gossip) round() time.Duration {
 	if !g.calm() {
 		round /= 2
 	}
-	return max(round, min(shortestRound+h.Peers.Queueing(h.Now), longestRound))
+	return max(round, min(shortestRound+h.Peers.Queueing(), longestRound))
 }
 
 func (g *Gossip) calm() bool {

@@ -18,8 +18,8 @@ func TestAStaleVoterDoesNotHurryIfTheCoresAreToBlame(t *testing.T) {
 		for range 200 {
 			n.now += ms
 			n.do(0, func(r *relay) {
-				r.host.Peers.Woke(n.now, n.now-late)
 				r.host.Peers.Refresh(message.Answers|r.host.Peers.Prompt(n.now), n.now)
+				r.host.Peers.Woke(n.now, n.now-late)
 				r.Hurry(time.Hour)
 				round = r.round()
 			})

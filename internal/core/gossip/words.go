@@ -27,15 +27,16 @@ type speaking struct {
 
 func (v *voter) pushWords() {
 	h := v.host
-	far := h.Peers.Reach(h.Now) > shortestRound/2 // over short links a relay that waits can fetch the words itself
+	// Over short links a relay that waits can fetch the words itself. Behind long queues, replies bring them nearly as soon.
+	helps := h.Peers.Reach(h.Now) > shortestRound/2 && h.Peers.Queueing() < longestRound
 	if h.Now >= v.nextBeat {
 		was := v.heldBack
-		if v.heldBack = far && v.Visibility.HeldBack(); was {
+		if v.heldBack = helps && v.Visibility.HeldBack(); was {
 			v.handOver()
 		}
 		v.nextBeat = h.Now + wordBeat - (h.NetworkTime%wordBeat+wordBeat)%wordBeat
 	}
-	if v.heldBack || far && v.Visibility.Busy() {
+	if v.heldBack || helps && v.Visibility.Busy() {
 		h.WakeAt(v.nextBeat)
 	}
 	if h.Due(v.tellAt) {

@@ -26,8 +26,8 @@ func (l *Epochs) inquire(ready bool) {
 	}
 	peers := l.informants
 	l.informants = nil
-	if !ready && latest != nil && l.votesIn(latest) {
-		// Voters that have left the roster behind no longer answer its recovery probe.
+	if !ready && latest != nil && l.votesIn(latest) && (latest.node == nil || latest.node.Peers.Queueing() == 0) {
+		// Voters that have left the roster behind no longer answer its recovery probe. If they are only short of CPU, asking one will do.
 		peers = append(peers, latest.Members.AllVoters()...)
 	}
 	if !l.founded && !ready {

@@ -38,10 +38,11 @@ type link struct {
 	hopAt, searchedAt time.Duration
 	// roundTrip is by the way that messages take, and reach is the far end's own Reach.
 	roundTrip, reach time.Duration
+	queue            queue
 }
 
 func newLink(roundTrip time.Duration) link {
-	return link{roundTrip: roundTrip, unansweredSince: answered, hopAt: freshness.Never, searchedAt: freshness.Never}
+	return link{roundTrip: roundTrip, unansweredSince: answered, hopAt: freshness.Never, searchedAt: freshness.Never, queue: queue{sampledAt: freshness.Never}}
 }
 
 func (l *link) hasHop(now time.Duration) bool { return l.cut && now-l.hopAt < linkSilence }
@@ -60,6 +61,7 @@ func (l *link) measure(state *message.State, now time.Duration) {
 	switch hop := state.PulledBy; {
 	case hop == nil:
 		l.unansweredSince, l.cut = answered, false
+		l.queue.sample(state.RoundTrip(now), now)
 	case !l.cut || l.hasHop(now) && l.hop != *hop:
 		return
 	case !l.hasHop(now):
@@ -96,7 +98,7 @@ func (v *View) Pulled(voter roster.RelayID, goingStale bool, now time.Duration) 
 		patience = shortSilence
 	}
 	l.unansweredSince = min(l.unansweredSince, now)
-	l.cut = l.cut || now-l.unansweredSince > l.roundTrip+patience+2*v.Queueing(now)
+	l.cut = l.cut || now-l.unansweredSince > l.roundTrip+patience+2*v.Queueing()
 	v.paths[at] = l.path(now)
 }
 

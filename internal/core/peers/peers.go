@@ -136,7 +136,7 @@ func (v *View) Reachable(region roster.Region, now time.Duration) bool {
 
 // Quiet reports whether news of a region is overdue.
 func (v *View) Quiet(region roster.Region, now time.Duration) bool {
-	return now-v.regions[region].at > v.RoundTrip(region)+newsOverdue
+	return now-v.regions[region].at > v.RoundTrip(region)+newsOverdue+2*v.Queueing()
 }
 
 // Nearest returns the reachable regions, nearest first.

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -93,10 +94,33 @@ func TestANeighbourHasLongerToAnswerOnlyIfItIsShortOfCPUToo(t *testing.T) {
 		v.Heard(1, &message.State{Asked: message.Stamp{At: now}, Abilities: theirs}, now)
 		v.Heard(2, &message.State{Asked: message.Stamp{At: now}, Abilities: theirs}, now)
 		v.Refresh(message.Answers|v.Prompt(now), now)
+		v.Woke(now, now-20*time.Millisecond)
 		v.Pulled(1, false, now)
 		v.Pulled(1, false, now+2*shortSilence)
 		assert.Equal(t, cut, v.Cut(1))
 		v.Pulled(1, false, now+RegionSilence)
 		assert.True(t, v.Cut(1))
 	}
+}
+
+func TestLongRoundTripsAreQueueingOnlyOnMostLinksAndWithFullCores(t *testing.T) {
+	const usual, extra = 80 * time.Millisecond, 120 * time.Millisecond
+	queueing := func(slowRegions roster.RelayID, cores message.Abilities) time.Duration {
+		v := NewView(rostertest.Voters(1, 1, 1, 1, 1), roster.Member{Voter: true})
+		presence := slices.Repeat([]message.Presence{{Voters: [roster.MaxVotersPerRegion]message.Abilities{message.Answers | cores}}}, 5)
+		for round := range 50 {
+			for far := roster.RelayID(1); far < 5; far++ {
+				asked := now - usual
+				if round > 0 && far <= slowRegions {
+					asked -= extra
+				}
+				v.Heard(far, &message.State{Asked: message.Stamp{At: asked}, Presence: presence}, now)
+			}
+		}
+		v.Woke(now, now)
+		return v.Queueing()
+	}
+	assert.InDelta(t, extra-usualQueue, queueing(3, message.Full), float64(time.Millisecond))
+	assert.Zero(t, queueing(2, message.Full))
+	assert.Zero(t, queueing(4, 0))
 }

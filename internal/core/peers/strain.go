@@ -13,12 +13,10 @@ const (
 	lateLimit = 8 * time.Millisecond
 	// Its cores are full when the timer is usually fullLimit late, and count as full for fullMemory, since that figure swings.
 	fullLimit, fullMemory = 2 * time.Millisecond, 3 * time.Second
-	// An exchange waits for a core about so many times, each for as long as a timer does.
-	waitsForCore = 8
 )
 
 // strain is what a relay knows of how well it keeps up with its own work.
-type strain struct{ late, until, diskUntil, fullUntil time.Duration }
+type strain struct{ late, until, diskUntil, fullUntil, queueing time.Duration }
 
 // Strain notes that this relay is behind, so that its peers give their work to others for a while.
 func (v *View) Strain(now time.Duration) { v.strain.until = now + strainMemory }
@@ -49,14 +47,22 @@ func (v *View) Woke(now, due time.Duration) {
 	if s.late > fullLimit {
 		s.fullUntil = now + fullMemory
 	}
+	v.reckonQueueing(now)
 }
 
 // CoresFull reports whether this relay has just now had no CPU to spare.
 func (v *View) CoresFull(now time.Duration) bool { return now < v.strain.fullUntil }
 
-// SharedLateness returns how late this relay's timer has usually been of late, if over a third of the
-// voters that it hears of have full cores. Otherwise a noisy host is to blame, which fewer bids would not cure.
+// SharedLateness returns how late this relay's timer has usually been of late, if the load is to blame.
 func (v *View) SharedLateness(now time.Duration) time.Duration {
+	if !v.manyFull(now) {
+		return 0
+	}
+	return v.strain.late
+}
+
+// manyFull reports whether over a third of the voters in reach have full cores. Fewer are noisy hosts, which less load would not cure.
+func (v *View) manyFull(now time.Duration) bool {
 	full, up := 0, 0
 	for region := range v.roster.Regions() {
 		for _, abilities := range v.regions[region].voters {
@@ -68,17 +74,5 @@ func (v *View) SharedLateness(now time.Duration) time.Duration {
 			}
 		}
 	}
-	if 3*full <= up {
-		return 0
-	}
-	return v.strain.late
-}
-
-// Queueing returns how much longer than usual any exchange may take, because the network is short of CPU.
-// Whatever is done sooner, or done again, because an answer is late must allow for it, or it feeds on itself.
-func (v *View) Queueing(now time.Duration) time.Duration {
-	if v.strain.late <= fullLimit {
-		return 0
-	}
-	return waitsForCore * max(v.SharedLateness(now)-fullLimit, 0)
+	return 3*full > up
 }

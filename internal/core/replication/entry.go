@@ -190,6 +190,10 @@ func (r *Replicator) supervise(x *replication) (finished bool) {
 		return true
 	case !r.Due(x.nextAt) && (durable || !r.reliesOnTheDead(x)):
 		return false
+	case !beaten && r.Now < x.attemptedAt+r.Peers.Backlog() && (x.saved || !durable):
+		// Its copies may only be waiting for cores, even if their holders seem dead. More would join the same queues.
+		x.nextAt, x.relying = r.After(x.attemptedAt+r.Peers.Backlog()-r.Now), nil
+		return false
 	case x.saved:
 		r.copyToTheRest(x, 0)
 		return true

@@ -174,6 +174,8 @@ func (r *Replicator) tickWrites() {
 func (r *Replicator) hedge(w *write) {
 	switch a := r.window.Find(w.bid.Key); {
 	case a != nil && a.Passes(w.bid):
+	case r.Now < w.started+r.Peers.Backlog():
+		w.hedgeAt = r.After(w.started + r.Peers.Backlog() - r.Now)
 	case r.overtaken(w.bid):
 		r.recruit(w, 1) // enough to get round one slow disk
 	default:

@@ -38,6 +38,8 @@ type relay struct {
 	visibleAt []time.Duration
 	// The regions up to this one reach all others sooner than the relay's own.
 	moreCentral roster.Region
+	// full is set if every voter's cores are.
+	full bool
 }
 
 func newRelay(id roster.RelayID) *relay {
@@ -61,7 +63,10 @@ func (r *relay) Merge(bid *auction.Bid, visibleAt time.Duration) {
 }
 
 func (r *relay) step(now time.Duration, event func()) []host.Effect {
-	const able = message.Answers | message.Holds | message.Prompt | message.PromptDisk
+	able := message.Answers | message.Holds | message.Prompt | message.PromptDisk
+	if r.full {
+		able |= message.Full
+	}
 	state := &message.State{Abilities: able, Presence: slices.Repeat([]message.Presence{{Voters: [7]message.Abilities{able, able, able}}}, 5)}
 	for _, voter := range r.behind {
 		state.Presence[voter/3].Voters[voter%3] &^= r.lack

@@ -153,7 +153,8 @@ func (t *Table) owed(a *attempt) (owed []*message.Bound) {
 // beat returns how far behind an issuer lets its bound fall before it says so. A relay may wait about that long.
 // Over short links nearly every bid falls behind, since its checks and syncs then take longer than its travel.
 func (t *Table) beat() message.Milli {
-	return min(shortestBeat+message.MilliOf(t.host.Peers.Reach(t.host.Now)), longestBeat)
+	view := t.host.Peers
+	return min(shortestBeat+message.MilliOf(view.Reach(t.host.Now)), longestBeat) + min(message.MilliOf(view.Queueing()/2), silence/2)
 }
 
 // expect sets the timer if this relay owes an attempt a stamp.

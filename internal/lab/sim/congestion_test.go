@@ -50,3 +50,23 @@ func TestSchedulersSlowDownToWhatASharedVolumeCanTake(t *testing.T) {
 		})
 	}
 }
+
+func TestRelaysThatAreAllShortOfCPUStillSaveTheBestBid(t *testing.T) {
+	t.Parallel()
+	s := shape{slotDuration: 12 * time.Second, linkPercent: 100}
+	for site := range kestrelRoundTrips {
+		s.regions = append(s.regions, region{site: site, voters: 3})
+	}
+	w := newWorld(s, newDice(0), Trace{})
+	w.startAll()
+	w.runUntil(0)
+	for _, r := range w.relays {
+		w.starve(r, 12*time.Second)
+	}
+	w.runFor(time.Second)
+	bids := w.riseWithNewPayloads(6*time.Second, 100*ms)
+	w.runFor(4 * time.Second)
+
+	require.Empty(t, w.violations)
+	assert.True(t, bids[len(bids)-1].acked(), "the best bid was not saved")
+}

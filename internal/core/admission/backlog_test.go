@@ -1,0 +1,60 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
+
+// allLateBy has every voter's cores full, and this relay's timers so late.
+func (r *relay) allLateBy(late time.Duration) {
+	r.Peers.Heard(3, &message.State{Asked: r.Stamp(), Presence: slices.Repeat([]message.Presence{{Voters: [7]message.Abilities{message.Full}}}, 3)}, r.Now)
+	r.lateBy(late)
+}
+
+func TestABacklogSpacesLargeBidsEvenOnceTheyAreStored(t *testing.T) {
+	waits := func(bytes int, late time.Duration) time.Duration {
+		r := newRelay()
+		for wei := range uint64(8) {
+			r.carry(1+wei, bytes, 10*ms)
+		}
+		r.wait(lostAfter)
+		r.carry(9, bytes, 10*ms)
+		r.allLateBy(late)
+		return r.untilGranted(false)
+	}
+	assert.Less(t, waits(largeBid, 0), 100*ms)
+	assert.Less(t, waits(20_000, 20*ms), 200*ms)
+	assert.Greater(t, waits(largeBid, 20*ms), 2*time.Second)
+	assert.Less(t, waits(largeBid, time.Second), waitLimit)
+}
+
+// Its window is empty, but shuts and opens with each swing of its timers.
+func TestASchedulerThatIsNoLongerUsedStopsLending(t *testing.T) {
+	r := newRelay()
+	loansInSwings := func() (loans int) {
+		for range 5 {
+			for _, late := range []time.Duration{8 * ms, 0} {
+				r.allLateBy(late)
+				r.step(r.Tick)
+				r.wait(100 * ms)
+			}
+		}
+		for _, send := range r.sent {
+			if loan, ok := send.Message.(*message.Loan); ok && loan.Open {
+				loans++
+			}
+		}
+		r.sent = nil
+		return loans
+	}
+	r.ship(1, 1, 1000)
+	assert.Equal(t, 1, loansInSwings())
+	assert.Zero(t, loansInSwings())
+	r.ship(1, 2, 1000)
+	assert.Equal(t, 1, loansInSwings())
+}

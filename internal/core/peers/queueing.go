@@ -1,0 +1,59 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+const (
+	// An exchange waits for a core about so many times, each for as long as a timer does.
+	waitsForCore = 8
+	// Every timeout has room for usualQueue. No queue counts for more than longestQueue, or for longer.
+	usualQueue, longestQueue = 20 * time.Millisecond, 2 * time.Second
+	// Queueing and Backlog are equal at sameAsBacklog.
+	sameAsBacklog, longestBacklog = 10 * time.Millisecond, 3 * time.Second
+	// A link's shortest round trip grows by this part of the time that passes, in case its route has changed.
+	baseDrift = 1000
+)
+
+// queue is how much longer than its shortest a link's round trips have lately been.
+type queue struct{ base, excess, sampledAt time.Duration }
+
+func (q *queue) sample(roundTrip, now time.Duration) {
+	q.base, q.sampledAt = min(roundTrip, q.base+(now-q.sampledAt)/baseDrift), now
+	q.excess += (min(roundTrip-q.base, longestQueue) - q.excess) / 4
+}
+
+// Queueing returns how much longer than usual any exchange takes, because the network is short of CPU. It is nearly always zero.
+// Whatever is done sooner, or done again, because an answer is late must allow for it, or it feeds on itself.
+func (v *View) Queueing() time.Duration { return v.strain.queueing }
+
+// Backlog is Queueing for a large payload on its way to most regions. It grows with the square, since small
+// messages go first: short queues must not slow the answer to a real fault, and long ones must stop all extra work.
+func (v *View) Backlog() time.Duration {
+	return min(v.Queueing()*v.Queueing()/sameAsBacklog, longestBacklog)
+}
+
+// reckonQueueing goes by timers, which tell at once, and by round trips, which show the queues that are elsewhere.
+func (v *View) reckonQueueing(now time.Duration) {
+	if v.strain.queueing = 0; v.manyFull(now) {
+		v.strain.queueing = max(waitsForCore*(v.strain.late-fullLimit), v.queueOfMostLinks(now)-usualQueue, 0)
+	}
+}
+
+// queueOfMostLinks is the lower median, so that no one slow region passes for the network.
+func (v *View) queueOfMostLinks(now time.Duration) time.Duration {
+	queues := make([]time.Duration, 0, roster.MaxRegions)
+	for region := range v.roster.Regions() {
+		if q := v.links[region].queue; now-q.sampledAt < longestQueue {
+			queues = append(queues, q.excess)
+		}
+	}
+	if len(queues) == 0 {
+		return 0
+	}
+	slices.Sort(queues)
+	return queues[(len(queues)-1)/2]
+}
