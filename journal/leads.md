@@ -4,8 +4,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 
 ## Seen on running relays
 
-- `faults-short` [failed four runs of eight](bugs/n-faults-on-two-cores.md) on two cores of an overloaded machine, mostly after its cold start. The cores then stayed full for up to 13 s, and calls between relays took a larger share.
-  Each relay looks up the registrations for three held auctions at once. Slow look-ups get up to three more beside them, and each of those asks further voters. That may keep the overload going.
 - `TestFaults` failed once with no violation, as P5 had no evidence (seed 980682786, on overloaded cores). Good runs of that scenario judge only one to four rounds of `settled_agreement`, so a slow one may judge none.
 - Two Gloas bids at a healthy relay had no answer for 8 s, on overloaded cores.
 - One `top_bid` frame was never sent after a reorg, on overloaded cores.

@@ -23,7 +23,7 @@ The simulator's tests take 297 s, and nearly 10 minutes of CPU. In a profile of 
 
 With those, `-short` takes 198 s at e5dec9a, once everything is compiled. The whole command's parts add up to about 35 minutes. Both aims are missed.
 
-## `TestFaults` fails on those cores
+## `TestFaults` failed on those cores
 
 It kills all 15 relays at once, and each must serve again within 3 s. The scenario broke that or other rules of service in nine runs of ten, and the tenth had no settled round to judge. Four of the ten were being profiled or had other settings.
 In the four failures whose rules were read, all were refusals or delays. The fifth release, 694644c, failed in the same way on the first failing seed, 790177923.
@@ -38,4 +38,21 @@ The profile is flat: 22% is system calls, 6% the protocol's steps, and about a q
 | Too many threads | No. The scenario gives each relay one. With two, 100 to 154 headers were refused in place of 2 to 8, on three seeds |
 | The collector | `GOGC=400` still failed |
 
-Not tried: a call is repeated once its answer is 50 ms late, which may add to the load of relays that are short of CPU. The test is unchanged.
+## The cause, and the fix
+
+The profile hid it, and a count of messages showed it. Idle, the 15 relays send 2,100 messages of gossip a second. In the three seconds after a cold start they sent 13,000 messages for calls, and 14,000 more by detours, each with parity.
+Most were repeats to peers that were only slow, or look-ups that had failed and been made again at once. With under 1.5 cores the same scenario sent 620,000 packets in place of 360,000, and sold three or four slots of ten.
+
+| Change | What it gave, in single runs |
+|---|---|
+| Packets inside a region skip the shaper unless a fault can split one. Its alarm is read with a raw system call, and metrics in their binary form | The devnet's own CPU fell from 17.7 to 12.8 s, with the next row's help |
+| A peer that has answered no later request gets one repeat each 250 ms. Failed look-ups pause, and only the newest slot's are raced | The cores were full for 2.3 s after the restart, in place of 3.6. Messages by detours fell to a quarter |
+| Gossip allows for late timers, and [then for long round trips](bugs/s10-collapse.md) | With two networks on three cores, 37 and 57 headers were refused just after the restart, in place of 66 and 67 |
+| A relay lists its slots' records, and does not try 1,024 names | 7% of a start's CPU |
+| 1.6 ms of timer slack in place of 0.4 | Nothing, in two pairs of runs. Not kept |
+| A slower beat for pushed words | Nothing, since a burst is over before timers show it. Not kept |
+
+The KZG set-up plays no part, as this scenario never loads it. The test and its scenario are unchanged.
+
+The margin is about a quarter of the CPU. With two networks on three cores, about half of the runs kept every promise. The others mostly had over 1% of headers take over 200 ms.
+An idle network still takes 0.8 of a core, at about 250 µs a message, and no one function has a tenth of that.

@@ -9,7 +9,7 @@ None of these has a test yet. Most were on cores that other work had filled, whi
 | `chaos`, seed 7103, two runs on three cores | One delivery took 1,031 ms |
 | Relays, nodes and load on three cores | A block of 10,000 transactions took 1.1 to 1.6 s. A slow publication sends the payload to every region, which adds to the load. [Now](bugs/s10-collapse.md) relays that only saw the block on the chain do not, but the run was not repeated |
 | `replacing` with random faults, seed 72, at 18be5e53 | One unsold slot, and one best bid with no answer ([making way](making-way.md)) |
-| The same seed, on five relays and three busy cores | A wiped relay started on a failing disk, and still refused connections 450 ms after that was mended, where 400 are allowed. It tries its disk every 250 ms, and must then finish starting. That may be the row above's bid with no answer too. Also 17 of 946 headers were refused or took over 200 ms |
+| The same seed, on five relays and three busy cores | A wiped relay started on a failing disk, and still refused connections 450 ms after that was mended, where 400 are allowed. It tried its disk every 250 ms, and then had to finish starting. It now tries every 50 ms, but the run was not repeated. That may be the row above's bid with no answer too. Also 17 of 946 headers were refused or took over 200 ms |
 | `replacing`, seed 71, on 40 relays and a busy host | At 89681edb one slot of ten was unsold. At fcfb7b60 the run was void, with 11 deliveries over 1 s and 298 of 4,057 headers refused |
 
 Of 37,000 fresh seeds, 25,500 ran at 9bd3c775 and 11,500 at 8ec93e80. Three failed, and two of those are [explained](bugs/t-spoilt-twin.md). Later commits play them differently, so their passing there shows nothing.

@@ -22,7 +22,7 @@ These runs had that seed, and two cores of a 32-core VM whose load average was 9
 
 **What remains.** The other four runs refused requests in the partition of slot 5 or after the cold start of slot 7, and broke P5 or also P1. Two runs that never loaded the library failed after the cold start too.
 `TestFaults` itself, which draws its seed, then passed one run of four. Two broke P1 and P5, and one had no evidence for P5.
-So the test still fails often on two cores of a busy machine. The suspects are in the [leads](../leads.md).
+[A later entry](../two-cores.md#the-cause-and-the-fix) has the cause of those, and its fix.
 
 **Failed attempts.**
 

@@ -1,6 +1,6 @@
 # S10: a slow network made more work for itself
 
-**Partly fixed.** A network that is short of CPU everywhere can still save almost nothing.
+**Partly fixed.** A network that is short of CPU everywhere now goes on selling, but it still refuses headers in spells.
 
 **How it showed.** On 40 relays and eight cores, with eight all-new bids a second, a slot took no bid, and payloads kept arriving for 15 s. This repeats it on six cores:
 
@@ -39,11 +39,32 @@ The run with 22 and 9 used the very program that had saved 80 and 59.
 Congestion of the links alone was tried on 15 relays, with two regions capped at 30 Mbit/s for 7 s. The next slot's p99 fell from 2,212 to 727 ms, and the bytes between regions from 2.5 to 1.7 GB.
 That is one run each, and the earlier one was void. `osprey` on 40 relays was not timed with and without these changes alone.
 
+## One measure of the queues
+
+With those changes, 15 relays on two cores still collapsed (the command above, with `network.relays_per_region=3`). In two slots 37 bids left, and payloads were sent again 776 times.
+Gossip ran at up to three times its usual rate, since stale voters poll faster and search for detours.
+
+Timers were only 2 ms late, because most of the queue was in the shaper. So relays now go by their round trips too, and [one measure](../../docs/dev/storage.md#short-of-cpu) paces all that they do when an answer is late.
+That ended the retries, but twice as many bids left as the schedulers allowed. A voter that had once been the scheduler had an empty window, which shut and opened with each swing of its timers. At each opening it lent a grant.
+
+Each run has three slots. The other cores of the 32-core VM were busy, and its speed varied by a fifth or so.
+
+| Relays | Seeds | Slots sold | Bids saved a slot | Headers refused |
+|---|---|---|---|---|
+| 86bbd86d | 3 | 1 of 3 | 0 to 4 | 96% |
+| Gossip allows for late timers | 1 | 1 of 3 | 1 to 7 | 94% |
+| No stale loans, and nothing else | 3 | 0 of 3 | 8 to 19 | 94% |
+| Retries, hedges and gossip wait for the queues | 1, 1, 2 | 3, 1 and 2 of 3 | 21 to 76 | 4%, 61%, 38% |
+| Those, and grants rest | 1, 2, 1 | 2, 3 and 0 of 3 | 17 to 40 | 45%, 24%, 57% |
+| **Those, and no stale loans** | 1, 2, 3 | 9 of 9 | 28 to 47 | 12%, 3%, 36% |
+| Those, and the backlog falls slowly. Not kept | 1, 2 | 6 of 6 | 26 to 40 | 5%, 16% |
+
 ## What is left
 
-- With the cores full, holders miss polls and seem dead. Retries and hedges then send whole payloads to new holders, which was half of all bytes. `TestFullCoresAndAMissedPollSendNoLargeBidAgain` is expected to fail.
-  [More patience](../../experiments/swamped) saved 55 and 12 bids where its control saved 57 and 5, so it was not kept.
-- After a stall, control packets stay at four to five times their usual rate for 4 to 6 s. Calls, claims and pulls are each repeated on their own timers, and by detours too.
-- The transport's rate is for each pair of relays. With 600 pairs its floor is 300 MB a second, which is more than the collapsed network sent.
+- Queues show only after bids have left. After each lull every region sends one, often the same one, and relays are stale for a second or two. `TestRegionsTakeTurnsJustAfterAnOverload` is expected to fail.
+- Deliveries took up to 1.7 s, and 2.6 s with the last row's relays. When beacon nodes are slow, each relay that has the signed block sends the payload to every region.
+- In most of these runs the checker found one or two dates with two winners. In the five that were traced, one side of the split had read the request 171 to 501 ms after its date, which then binds no relay.
+  The requests pass through the devnet's proxy, which was as short of CPU as the relays, and the checker goes by when they were sent.
+- The simulator does not collapse, since its starved relays get no slower with more work. The rules run there, but only unit tests fail without them.
 
-**A wrong guess.** I first blamed parity that grows with congestion. It was a sixth of the bulk packets.
+**Wrong guesses.** I first blamed parity that grows with congestion. It was a sixth of the bulk packets. More patience for holders, going by timers alone, saved 55 and 12 bids where its control saved 57 and 5.

@@ -1,12 +1,15 @@
 package admission
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
@@ -31,6 +34,25 @@ func TestABacklogSpacesLargeBidsEvenOnceTheyAreStored(t *testing.T) {
 	assert.Less(t, waits(20_000, 20*ms), 200*ms)
 	assert.Greater(t, waits(largeBid, 20*ms), 2*time.Second)
 	assert.Less(t, waits(largeBid, time.Second), waitLimit)
+}
+
+// Queues show only once the bids have left, so after each lull the regions together send more than the cores can take.
+func TestRegionsTakeTurnsJustAfterAnOverload(t *testing.T) {
+	r := newRelay()
+	for wei := range uint64(8) {
+		r.carry(1+wei, largeBid, 10*ms)
+	}
+	r.allLateBy(20 * ms)
+	r.step(r.Tick)
+	r.lateBy(0)
+	r.wait(longestRest)
+	r.hear(3, &message.Valid{Bid: auction.Bid{Key: onSale, Rank: rank(20, 20)}})
+	r.hear(4, &message.Valid{Bid: auction.Bid{Key: onSale, Rank: rank(21, 21)}})
+	var breach error
+	if waited := r.untilGranted(false); waited < 100*ms {
+		breach = fmt.Errorf("a third large bid left %v after two others", waited)
+	}
+	knownbug.Expect(t, "S10", breach)
 }
 
 // Its window is empty, but shuts and opens with each swing of its timers.
