@@ -33,7 +33,7 @@ func (v *View) Queueing() time.Duration { return v.strain.queueing }
 // Backlog is Queueing for a large payload on its way to most regions. It grows with the square, since small
 // messages go first: short queues must not slow the answer to a real fault, and long ones must stop all extra work.
 func (v *View) Backlog() time.Duration {
-	return min(v.Queueing()*v.Queueing()/sameAsBacklog, longestBacklog)
+	return min(v.Queueing()*v.Queueing()/sameAsBacklog, longestBacklog) //nolint:durationcheck // divided by a third
 }
 
 // reckonQueueing goes by timers, which tell at once, and by round trips, which show the queues that are elsewhere.
