@@ -59,6 +59,8 @@ Each run has three slots. The other cores of the 32-core VM were busy, and its s
 | **Those, and no stale loans** | 1, 2, 3 | 9 of 9 | 28 to 47 | 12%, 3%, 36% |
 | Those, and the backlog falls slowly. Not kept | 1, 2 | 6 of 6 | 26 to 40 | 5%, 16% |
 
+It costs a healthy network nothing that three alternating runs could show. `osprey-full` on 40 relays and 32 cores had a p99 of 411, 316 and 301 ms, against 533, 342 and 321.
+
 ## What is left
 
 - Queues show only after bids have left. After each lull every region sends one, often the same one, and relays are stale for a second or two. `TestRegionsTakeTurnsJustAfterAnOverload` is expected to fail.
