@@ -189,6 +189,7 @@ func (f *fetcher) fetch(ctx context.Context, j *job) (held int, err error) {
 		return 0, err
 	}
 	f.r.AwaitTurn(ctx)
+	defer f.r.cores.take()()
 	copies, err := unwrap(data)
 	if err != nil || slices.ContainsFunc(copies, func(c store.Copy) bool { return !slices.Contains(refs, c.Bid.Ref()) }) {
 		return 0, errParcel

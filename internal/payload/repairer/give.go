@@ -114,7 +114,9 @@ func (g *giver) wrap(ctx context.Context, o *offered) {
 	g.r.step(func(m *repair.Machine, _ time.Duration) { ok = m.Serves(o.peer) })
 	g.r.AwaitTurn(o.life)
 	if ok = ok && o.life.Err() == nil; ok {
+		giveBack := g.r.cores.take()
 		data = wrap(g.r.config.Store.Export(o.refs))
+		giveBack()
 		ok = g.memory.Acquire(o.life, int64(len(data))) == nil
 	}
 	g.mu.Lock()

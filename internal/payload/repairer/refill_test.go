@@ -114,6 +114,23 @@ func TestAParcelKeepsItsPlaceForAsLongAsItsHolderIsBusy(t *testing.T) {
 	})
 }
 
+func TestAParcelWaitsForACoreAtEachEndButNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 0)
+		c.save(1, 1000, 0, 1)
+		c.start(1, vfs.NewMem())
+		for _, r := range c.relays {
+			for range cap(r.cores) {
+				r.cores.take()
+			}
+		}
+		time.Sleep(2*corePatience - time.Millisecond)
+		assert.False(t, c.isRestored(c.blocks[0]))
+		c.settle()
+		c.requireTwoCopies()
+	})
+}
+
 func TestABurstOfBidsStopsARefillWithinARoundTrip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := refilling(t)

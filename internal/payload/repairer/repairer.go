@@ -53,6 +53,7 @@ type Repairer struct {
 
 	giver   *giver
 	fetcher *fetcher
+	cores   cores
 	lists   chan repair.List
 	// listing has the queries in lists, and the one being answered.
 	listing sync.Map
@@ -77,6 +78,7 @@ func New(config Config) *Repairer {
 	r := &Repairer{
 		config: config,
 		start:  time.Now(),
+		cores:  newCores(),
 		lists:  make(chan repair.List, maxQueuedLists),
 		wake:   wait.NewSignal(),
 	}
