@@ -11,15 +11,16 @@ A simulated `kestrel` slot has about 260,000 messages: 103,000 pulls and replies
 
 | Change | Its cost before | By itself |
 |---|---|---|
-| The codec goes by offsets, and sizes its buffers once | 6% | `BenchmarkReplyInABurst` went from 38, 34 and 31 µs to 22, 23 and 21, and from 9.2 KB to 5.7 |
+| The codec sizes its buffers once | 6% | `BenchmarkReplyInABurst` allocates 7.4 KB in place of 9.2, and is no faster |
 | No quorum of tips is counted for a parent that nobody has left | 1.7% | Not timed apart |
 | A relay's region is found without a map | About 1% | Not timed apart |
 | An attempt's age is tested before its stamps | Under 0.7% | Not timed apart |
 
-None changes a message or an answer. The codec now uses `unsafe`, for about 2% of a relay's CPU.
+None changes a message or an answer.
 
 ## What was tried
 
+- **A codec that goes by offsets** (`experiments/words/codec-by-offsets.patch`). That benchmark took 24, 20 and 23 µs, against 30, 38 and 29. It was taken out again: under 2% of a relay's CPU is too little for `unsafe` in the parser of every message and record.
 - **Tellers** (`experiments/words/tellers.patch`). A region sends its words only to the voter of each other region that has the next turn, which passes them on. With seven voters a region that is 17 messages a beat in place of 41.
 - **A shorter hold.** A word waits 25 ms for a stamp that is late, in place of 50 (`bold.lateness`).
 
@@ -28,7 +29,7 @@ These are `kestrel` on 40 relays and one 32-core machine, with two slots and see
 | | A voter's CPU a slot, ms | getHeader p99 | Bid to everywhere, p50 | p99 |
 |---|---|---|---|---|
 | 86bbd86d | 2,293; 2,110; 2,124 | 97, 89, 83 | 175, 164, 164 | 261, 215, 205 |
-| What was kept, and the shorter hold | 2,137; 2,043; 2,005 | 92, 86, 83 | 165, 162, 162 | 216, 208, 215 |
+| What was kept, with offsets and the shorter hold | 2,137; 2,043; 2,005 | 92, 86, 83 | 165, 162, 162 | 216, 208, 215 |
 | And tellers | 2,062; 1,906; 2,116 | 110, 88, 94 | 165, 162, 162 | 225, 196, 211 |
 
 I expected pushed words to be most of the rise in CPU, since each wakes a voter. Tellers remove a sixth of all messages, and their gain is within the noise.

@@ -25,15 +25,12 @@ const (
 // form is what the codec needs to know of a type, worked out once.
 type form struct {
 	shape  shape
-	kind   reflect.Type
-	size   uintptr
-	length int   // of an array
 	item   *form // of an array, a slice or a pointer
 	fields []field
 }
 
 type field struct {
-	offset uintptr
+	index int
 	*form
 }
 
@@ -52,10 +49,7 @@ func describe(t reflect.Type, begun map[reflect.Type]*form) *form {
 	if f := begun[t]; f != nil {
 		return f
 	}
-	f := &form{shape: shapeOf(t), kind: t, size: t.Size()}
-	if t.Kind() == reflect.Array {
-		f.length = t.Len()
-	}
+	f := &form{shape: shapeOf(t)}
 	begun[t] = f
 	switch f.shape {
 	case arrayShape, sliceShape, pointerShape:
@@ -63,7 +57,7 @@ func describe(t reflect.Type, begun map[reflect.Type]*form) *form {
 	case structShape:
 		for i := range t.NumField() {
 			if t.Field(i).IsExported() {
-				f.fields = append(f.fields, field{t.Field(i).Offset, describe(t.Field(i).Type, begun)})
+				f.fields = append(f.fields, field{i, describe(t.Field(i).Type, begun)})
 			}
 		}
 		if t.NumField() > 0 && len(f.fields) == 0 { // such as time.Time, which would arrive empty

@@ -10,8 +10,8 @@ import (
 const (
 	// maxDepth bounds the nesting of structs, and so the stack.
 	maxDepth = 16
-	// trustedBytes is how much room a slice's items get before they have been read.
-	trustedBytes = 2 << 10
+	// trustedItems is how many items of a slice get room before they have been read.
+	trustedItems = 16
 )
 
 // reader fills zero values. After a failure it reads only zeros.
@@ -22,56 +22,56 @@ type reader struct {
 	err   error
 }
 
-func (r *reader) value(f *form, at address) {
+func (r *reader) value(f *form, v reflect.Value) {
 	switch f.shape {
 	case boolShape:
-		*(*bool)(at) = r.bool()
+		v.SetBool(r.bool())
 	case unsignedShape:
 		n := r.uvarint()
-		f.setInteger(at, n)
-		r.require(f.unsigned(at) == n)
+		r.require(!v.OverflowUint(n))
+		v.SetUint(n)
 	case signedShape:
 		zigzag := r.uvarint()
 		n := int64(zigzag>>1) ^ -int64(zigzag&1)
-		f.setInteger(at, uint64(n))
-		r.require(f.signed(at) == n)
+		r.require(!v.OverflowInt(n))
+		v.SetInt(n)
 	case stringShape:
-		*(*string)(at) = string(r.take(r.count()))
+		v.SetString(string(r.take(r.count())))
 	case byteArrayShape:
-		copy(f.bytes(at), r.take(f.length))
+		copy(v.Bytes(), r.take(v.Len()))
 	case byteSliceShape:
 		if count := r.count(); count > 0 {
-			*(*[]byte)(at) = bytes.Clone(r.take(count))
+			v.SetBytes(bytes.Clone(r.take(count)))
 		}
 	case arrayShape:
-		for i := range f.length {
-			r.value(f.item, f.itemAt(at, i))
+		for i := range v.Len() {
+			r.value(f.item, v.Index(i))
 		}
 	case sliceShape:
-		r.slice(f, at)
+		r.slice(f.item, v)
 	case pointerShape:
 		if r.bool() {
-			*(*address)(at) = reflect.New(f.item.kind).UnsafePointer()
-			r.value(f.item, *(*address)(at))
+			v.Set(reflect.New(v.Type().Elem()))
+			r.value(f.item, v.Elem())
 		}
 	case structShape:
-		r.fields(f.fields, at)
+		r.fields(f.fields, v)
 	case unionShape:
 		if member := r.member(); r.err == nil {
-			f.reflect(at).Set(member)
+			v.Set(member)
 		}
 	}
 }
 
 // fields leaves at zero those that an older sender lacks, and skips those that a newer one added.
-func (r *reader) fields(fields []field, at address) {
+func (r *reader) fields(fields []field, v reflect.Value) {
 	own := r.take(r.count())
 	after := r.rest
 	r.rest, r.depth = own, r.depth+1
 	r.require(r.depth <= maxDepth)
 	for _, field := range fields {
 		if len(r.rest) > 0 {
-			r.value(field.form, field.in(at))
+			r.value(field.form, v.Field(field.index))
 		} else {
 			r.require(field.shape != unionShape) // its zero is nil, which no receiver expects
 		}
@@ -82,14 +82,13 @@ func (r *reader) fields(fields []field, at address) {
 }
 
 // slice leaves an empty slice nil. It grows only as items turn up, so a false count costs little memory.
-func (r *reader) slice(f *form, at address) {
-	count, list := r.count(), (*slice)(at)
+func (r *reader) slice(item *form, v reflect.Value) {
+	count := r.count()
+	v.Grow(min(count, trustedItems))
 	for i := 0; i < count && r.err == nil; i++ {
-		if i == list.room {
-			f.reflect(at).Grow(min(count-i, trustedBytes/int(f.item.size+1)+1))
-		}
-		list.count++
-		r.value(f.item, f.itemAt(list.first, i))
+		v.Grow(1)
+		v.SetLen(i + 1)
+		r.value(item, v.Index(i))
 	}
 }
 

@@ -75,7 +75,7 @@ func (u *Union) Append(dst []byte, v any) []byte {
 	if m == nil {
 		panic(fmt.Sprintf("codec: %T was not added to the union", v))
 	}
-	return m.form.write(binary.BigEndian.AppendUint16(dst, m.tag), addressIn(v), u)
+	return m.form.write(binary.BigEndian.AppendUint16(dst, m.tag), reflect.ValueOf(v).Elem(), u)
 }
 
 // Unmarshal decodes all of data, and returns a pointer to a member.
@@ -108,6 +108,6 @@ func (r *reader) member() (pointer reflect.Value) {
 		return pointer
 	}
 	pointer = reflect.New(m.kind)
-	r.value(m.form, pointer.UnsafePointer())
+	r.value(m.form, pointer.Elem())
 	return pointer
 }

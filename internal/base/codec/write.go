@@ -2,54 +2,54 @@ package codec
 
 import (
 	"encoding/binary"
+	"reflect"
 	"slices"
 )
 
-func (f *form) write(dst []byte, at address, union *Union) []byte {
+// write appends v, which must be addressable.
+func (f *form) write(dst []byte, v reflect.Value, union *Union) []byte {
 	switch f.shape {
 	case boolShape:
-		return appendBool(dst, *(*bool)(at))
+		return appendBool(dst, v.Bool())
 	case unsignedShape:
-		return binary.AppendUvarint(dst, f.unsigned(at))
+		return binary.AppendUvarint(dst, v.Uint())
 	case signedShape:
-		return binary.AppendVarint(dst, f.signed(at))
+		return binary.AppendVarint(dst, v.Int())
 	case stringShape:
-		return appendCounted(dst, *(*string)(at))
+		return append(appendCount(dst, v), v.String()...)
 	case byteArrayShape:
-		return append(dst, f.bytes(at)...)
+		return append(dst, v.Bytes()...)
 	case byteSliceShape:
-		return appendCounted(dst, *(*[]byte)(at))
+		return append(appendCount(dst, v), v.Bytes()...)
 	case arrayShape:
-		return f.writeItems(dst, at, f.length, union)
+		return f.writeItems(dst, v, union)
 	case sliceShape:
-		list := (*slice)(at)
-		return f.writeItems(binary.AppendUvarint(dst, uint64(list.count)), list.first, list.count, union)
+		return f.writeItems(appendCount(dst, v), v, union)
 	case pointerShape:
-		target := *(*address)(at)
-		if dst = appendBool(dst, target != nil); target == nil {
+		if dst = appendBool(dst, !v.IsNil()); v.IsNil() {
 			return dst
 		}
-		return f.item.write(dst, target, union)
+		return f.item.write(dst, v.Elem(), union)
 	case structShape:
-		return f.writeStruct(dst, at, union)
+		return f.writeStruct(dst, v, union)
 	default:
-		return union.Append(dst, f.reflect(at).Interface())
+		return union.Append(dst, v.Interface())
 	}
 }
 
-func (f *form) writeItems(dst []byte, first address, count int, union *Union) []byte {
-	for i := range count {
-		dst = f.item.write(dst, f.itemAt(first, i), union)
+func (f *form) writeItems(dst []byte, list reflect.Value, union *Union) []byte {
+	for i := range list.Len() {
+		dst = f.item.write(dst, list.Index(i), union)
 	}
 	return dst
 }
 
 // writeStruct leaves one byte for the size, and moves the fields up if it takes more.
-func (f *form) writeStruct(dst []byte, at address, union *Union) []byte {
+func (f *form) writeStruct(dst []byte, v reflect.Value, union *Union) []byte {
 	start := len(dst)
 	dst = append(dst, 0)
 	for _, field := range f.fields {
-		dst = field.write(dst, field.in(at), union)
+		dst = field.write(dst, v.Field(field.index), union)
 	}
 	var size [binary.MaxVarintLen64]byte
 	width := binary.PutUvarint(size[:], uint64(len(dst)-start-1))
@@ -59,8 +59,8 @@ func (f *form) writeStruct(dst []byte, at address, union *Union) []byte {
 	return dst
 }
 
-func appendCounted[T string | []byte](dst []byte, data T) []byte {
-	return append(binary.AppendUvarint(dst, uint64(len(data))), data...)
+func appendCount(dst []byte, list reflect.Value) []byte {
+	return binary.AppendUvarint(dst, uint64(list.Len()))
 }
 
 func appendBool(dst []byte, set bool) []byte {
