@@ -39,7 +39,7 @@ At p99 a bid waits 78 ms for its grant (72 with no simulator), and 28 in line. T
 | With collateral | 218, 341 | 217, 305 | 224, 358 and 221, 337 |
 
 Collateral may add 10 ms, and is not shown to. Slots of 6 s are unfair to it: a relay pledges nothing until the slot before is sold or 6 s old, so the first slot's bids get no help.
-Runs with slots of 12 s met a host that withheld a quarter of their CPU or more. They gave 364, 712 and 478 at p99, and should be repeated.
+Runs with slots of 12 s met a host that withheld a quarter of their CPU or more. They gave 364, 712 and 478 at p99, and [have been repeated](collateral-speed.md).
 
 ## Sixty rising bids a second
 
