@@ -61,7 +61,8 @@ About 4,100 fresh seeds with replaceable bids broke P7 in none. Three answers we
 
 ## Not built
 
-- Proposers' terms: trusted builders, simulated bids only, and lists of addresses.
+- Gossip that names lanes' steps. A reply carries the whole header of each lane's top that its asker lacked. With 18 to 20 builders on five running relays, replies of over a packet had 8.7 KB at the median and up to 25.6 KB, where firm bids' had 2.5 and 4.7.
+  A voter had 3,061 gossip packets a second, against 190. Past 21 KB a reply goes as bulk, which a relay that is short of CPU reads last. A name alone will not do at this level, since an asker that lacks its bid would still count itself fresh.
 - A replaceable bid that two other builders beat waits 1 s, and is then dropped. Other relays keep it for the slot.
 - A proposer's bid stream has no message that takes a bid back. If none is left at its last moment, it closes with `replaced`.
 - Before Gloas a signed block does not state its value. If one block was served at two values, its delivered row has the higher, even if that was replaced.

@@ -105,6 +105,8 @@ The runs with violations are among the [unexplained](unexplained.md). On 15 simu
 
 ## What is still missed
 
+[A later fix](bugs/lanes-no-bid.md) has newer figures.
+
 - **Gone and no bid, for `replacing` with faults.** In the quiet run all but one slot had every lowered bid gone in 360 ms. That one had ten builders with 18 private blobs each, and its best bids took 339 ms to be everywhere at the median.
   A bid that is lowered at once cannot then be both served and gone in 320 ms. Only faster storing helps.
 - **Everywhere at p99,** which was 21 to 48 ms above firm bids' in the quiet runs. In the simulator it is now 3 above for Osprey, and 22 and 23 above for two seeds of `replacing`.

@@ -8,9 +8,10 @@ None of these has a test yet. Most were on cores that other work had filled, whi
 | Five relays under random faults | In 6 of 21 runs a delivery took 1.0 to 3.7 s, just after a relay had started ([selling](selling.md#late-deliveries)). That did not recur with cores to spare |
 | `chaos`, seed 7103, two runs on three cores | One delivery took 1,031 ms |
 | Relays, nodes and load on three cores | A block of 10,000 transactions took 1.1 to 1.6 s. A slow publication sends the payload to every region, which adds to the load. [Now](bugs/s10-collapse.md) relays that only saw the block on the chain do not, but the run was not repeated |
-| `replacing` with random faults, seed 72, at 18be5e53 | One unsold slot, and one best bid with no answer ([making way](making-way.md)) |
+| `replacing` with random faults, seed 72, at 18be5e53 | One best bid with no answer ([making way](making-way.md)). Also one unsold slot, which like seed 71's may have met [a moment with no bid](bugs/lanes-no-bid.md). Neither history was kept |
 | The same seed, on five relays and three busy cores | A wiped relay started on a failing disk, and still refused connections 450 ms after that was mended, where 400 are allowed. It tried its disk every 250 ms, and then had to finish starting. It now tries every 50 ms, but the run was not repeated. That may be the row above's bid with no answer too. Also 17 of 946 headers were refused or took over 200 ms |
 | `replacing`, seed 71, on 40 relays and a busy host | At 89681edb one slot of ten was unsold. At fcfb7b60 the run was void, with 11 deliveries over 1 s and 298 of 4,057 headers refused |
+| `replacing` with random faults, at 86bbd86d | On 40 relays, seed 2286292362 had 8 of 1,642 headers refused for want of a majority while a region was dead, which no fault excused. On five relays and busy cores, seed 187332 broke P5: 12 of 734 were refused or took over 200 ms. The refusals came in slots with 17 and 13 builders, whose [gossip is large](lanes.md#not-built) |
 
 Of 37,000 fresh seeds, 25,500 ran at 9bd3c775 and 11,500 at 8ec93e80. Three failed, and two of those are [explained](bugs/t-spoilt-twin.md). Later commits play them differently, so their passing there shows nothing.
 

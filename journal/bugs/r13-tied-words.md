@@ -13,3 +13,6 @@ If they split evenly, the missing word decides. Its voter may have served the hi
 
 No rule for breaking the tie is safe by itself. The lost region may still hear the others, and has then served whichever bid its own word favours. They see the same in both cases.
 So a relay would have to wait until a quorum had its region's word before it answered, which is a round trip for every header near a change of winner.
+
+No other function of the words helps. Change the regions' words from the lower bid to the higher one by one, and at some step the winner changes, so that region's word decides.
+Only a second round can settle it. As in Fast Paxos, a relay could skip that round once four regions of five agree, where today three suffice. That needs new messages and lengthens headers' waits in a burst, and was not built.
