@@ -17,6 +17,7 @@ Before Gloas a payment can fail in a valid block, so a beaten pledge is still ru
 
 - The first draft withdrew a bid only at the relay that had pledged it. A second copy could fail sooner elsewhere, and its builder be told while the bid stood. Any covered bid that fails now cuts and forfeits.
 - A lien named a block's highest bid, so a builder that had lowered it was said to owe too much. It now names the value that a Gloas block states, and before Gloas both ends of the range.
+- A pledge that got no turn at a full simulator was told `unavailable`, where any other bid is told `overloaded`. Seed 750008002615 showed it at 61991b887.
 - A builder could have ended its own simulation by hanging up.
 - A follower with no links repeated its cut for ever, in 1 of the first 1,200 seeds.
 - Those seeds had simulations of up to 700 ms in slots of 1.2 s. In two, a bid was still in line after its slot had ended, and got `unavailable`. In one flood an honest bid missed its 1.2 s. We shortened the simulations, and a [second reader](check-review.md#the-collateral-seeds) had them put back.

@@ -24,7 +24,7 @@ type Forfeit struct {
 // Failed answers for a pledged bid that has not passed. Its builder hears that it is invalid only once a quorum has withdrawn it.
 func (k *Keeper) Failed(request host.RequestID, bid *auction.Bid, refusal *auction.Refusal) {
 	switch refusal.Code {
-	case auction.Outbid:
+	case auction.Outbid, auction.Overloaded: // it was never run
 		k.Refuse(request, refusal)
 	case auction.SimulationFailed:
 		k.Emit(Forfeit{Bid: bid, Verdict: refusal.Detail})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -104,6 +105,23 @@ func TestAPledgeThatGetsNoVerdictIsWithdrawn(t *testing.T) {
 		s.settleOn(key, s.pledge(key, 100, hangs, s.follower(usEast)))
 		s.runFor(withdrawnBy)
 		s.settleOn(key, nil)
+	})
+}
+
+func TestAPledgeThatGetsNoTurnIsToldThatTheSimulatorIsBusy(t *testing.T) {
+	tellOfCollateral(t, func(s story) {
+		key := s.open(1)
+		s.simulation = 1800 * ms
+		var bids []*bid
+		for builder := range 16 {
+			s.lodge(secured+builder, 100)
+			bids = append(bids, s.newBid(key, uint64(1+builder), secured+builder))
+			bids[builder].flaw = hangs
+			s.offer(bids[builder], s.follower(usEast))
+			s.runFor(20 * ms)
+		}
+		s.runFor(2200 * ms)
+		require.True(t, slices.ContainsFunc(bids, func(b *bid) bool { return b.pledge != nil && b.refusal == simulatorBusy }))
 	})
 }
 
