@@ -31,3 +31,6 @@ The head's header now shows that. `TestAnAncestorWhoseHeaderIsDeniedKeepsNoParen
 
 A first version went by events alone, and doubted such a root after any drop. It missed the seed, and refused wrongly in 3 of 1,500 dense seeds.
 The cost is one look-up's wait for a parent that only peers announced, after a missed slot or a late head. If no node gives that body, it is refused.
+
+**A refusal that the rule on ancestors caused.** Seed 1000008006660 failed `available` at 61991b887. An auction opened on the head's parent while every node denied its blocks, and a reorg came and went.
+The relays had read that block for the slot before, but kept what it showed for that auction alone. They now keep it by root and hash. `TestABlockThatWasReadForOneSlotNeedsNoReadingForTheNext` failed before that.

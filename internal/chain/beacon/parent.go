@@ -26,7 +26,7 @@ func (c *Client) ParentGasLimit(ctx context.Context, attributes *eth.Attributes)
 		limit, err = firstAnswer(ctx, c, func(n *node, ctx context.Context) (uint64, error) {
 			limit, err := n.parentGasLimit(ctx, c.network, attributes)
 			if (err == nil || errors.Is(err, errMisnamed)) && !c.network.InGloas(attributes.Slot) {
-				c.noteNamed(attributes.Opening().Key, err == nil)
+				c.noteNamed(attributes.Opening().Key, attributes.ParentRoot, err == nil)
 			}
 			return limit, err
 		})
@@ -37,12 +37,12 @@ func (c *Client) ParentGasLimit(ctx context.Context, attributes *eth.Attributes)
 }
 
 // noteNamed tells the feeds whether an auction's root holds its parent hash.
-func (c *Client) noteNamed(key auction.Key, rightly bool) {
+func (c *Client) noteNamed(key auction.Key, root auction.Hash, rightly bool) {
 	defer c.changed.Raise()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if rightly {
-		c.set.WellNamed(key)
+		c.set.WellNamed(root, key.Parent)
 	} else {
 		c.set.Misnamed(key)
 	}

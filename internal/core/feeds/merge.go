@@ -33,7 +33,7 @@ func (s *Set) stance(key auction.Key, root auction.Hash) auction.Stance {
 		switch stance := f.stance(key, root, s.watched); {
 		case !stance.IsOnChain():
 			doubted = max(doubted, stance)
-		case !slices.Contains(s.wellNamed, key) && f.mayBeAnAncestors(key, root):
+		case !slices.Contains(s.wellNamed, naming{root, key.Parent}) && f.mayBeAnAncestors(key, root):
 		case !s.isOutlived(f) && !s.isOutranked(f, key, root):
 			if vouchers = append(vouchers, f); vouched != auction.OnChain {
 				vouched = stance

@@ -18,9 +18,11 @@ type Set struct {
 	turns   int
 	// misnamed are the latest auctions whose root is known to hold another parent hash.
 	misnamed []auction.Key
-	// wellNamed are those whose root is known to hold theirs.
-	wellNamed []auction.Key
+	// wellNamed are the roots that are known to hold a hash, for whichever slot they were read.
+	wellNamed []naming
 }
+
+type naming struct{ root, hash auction.Hash }
 
 // Add takes in a feed, which is believed after the others when they are as far on.
 func (s *Set) Add(f *Feed) *Feed {
@@ -48,10 +50,10 @@ func (s *Set) Misnamed(key auction.Key) {
 	}
 }
 
-// WellNamed notes that an auction's root holds its parent hash.
-func (s *Set) WellNamed(key auction.Key) {
-	if !slices.Contains(s.wellNamed, key) {
-		s.wellNamed = appendBounded(s.wellNamed, key, maxBlocks)
+// WellNamed notes that a beacon block holds an execution block.
+func (s *Set) WellNamed(root, hash auction.Hash) {
+	if named := (naming{root, hash}); !slices.Contains(s.wellNamed, named) {
+		s.wellNamed = appendBounded(s.wellNamed, named, maxBlocks)
 	}
 }
 

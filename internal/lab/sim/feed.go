@@ -210,7 +210,7 @@ func (p *process) readBody(key auction.Key) {
 	switch b := p.feed.blocks[w.chain.on[key].named]; {
 	case b != nil && !p.feed.blockless.active() && !p.feed.stalled.active():
 		if b.hash == key.Parent {
-			p.following.set.WellNamed(key)
+			p.following.set.WellNamed(b.root, b.hash)
 			p.observe()
 		}
 	case w.now < w.slotStart(key.Slot+2) && !w.idle:

@@ -341,3 +341,20 @@ func TestAParentIsNotCalledUnknownForWantOfAQuorumsWord(t *testing.T) {
 		})
 	}
 }
+
+func TestABlockThatWasReadForOneSlotNeedsNoReadingForTheNext(t *testing.T) {
+	tell(t, func(s story) {
+		s.open(1)
+		s.runUntil(s.slotStart(1))
+		s.open(2)
+		s.runFor(100 * ms)
+		toEach((*world).denyBlocks)(s.world, everyone, longestFault)
+		head := s.chain.head[2]
+		b := s.save(s.open(2), 9, usEast) // on the head's parent
+		s.reorg(s.newKey(2))
+		s.runFor(50 * ms)
+		s.reorg(head)
+		s.runFor(staleLimit)
+		s.allServe(b)
+	})
+}
