@@ -21,7 +21,7 @@ Both unsold slots had a reorg in their last 300 ms. The proposer was truly told 
 | Slot | Cause | Outcome |
 |---|---|---|
 | The first | The new auction read a quorum for preferences that could not change. A near region was also losing 14% of its packets | Fixed. Bids in a reorg's first 100 ms took 274 ms at the median, and now take 185, over 20 bids each |
-| The second | One of the three nearest regions had a slow disk, and another was stopping. The times suggest that no [spare](spare-region.md) was sent | Not fixed |
+| The second | One of the three nearest regions had a slow disk, and another was stopping. The times suggest that no [spare](spare-region.md) was sent | Fixed in the simulator. A slow region no longer counts as the spare |
 
 | Refusal | Cause |
 |---|---|
@@ -36,6 +36,28 @@ In the sixth, a wiped relay whose syncs took 300 ms needed 3.7 s to open, and th
 
 **What failed.** A first try put two five-relay networks and `selling`'s fifteen relays on the two cores. The large one had not formed after a minute, the others sold 10 of 12 slots, and it was stopped.
 Three light networks then sold 150 of 150 slots, but refused 64 of 4,528 headers, often with no fault in force. All three runs broke rules of speed, and two were void. Fifteen real relays have not been counted.
+
+## A second count
+
+The same scenario played 29 runs of 100 slots, with 5,579 faults. Two or three networks shared three cores, and tests shared them too during the first three rows.
+
+| Commit | Runs | Sold, of slots with a timely bid | Sold, of all | Of the best value | Headers refused | Runs that broke a rule |
+|---|---|---|---|---|---|---|
+| 86bbd86d | 6 | 596 of 596 | 597 of 600 | 99.91% | 0 of 15,169 | 0 |
+| 0b9bbf3d with the spare's fix | 2 | 198 of 198 | 199 of 200 | 99.87% | 1 of 5,058 | 0 |
+| a836cd49 | 3 | 299 of 299 | 299 of 300 | 99.96% | 6 of 7,545 | 1 |
+| 85ab1483 | 12 | 1,192 of 1,192 | 1,197 of 1,200 | 99.95% | 3 of 30,613 | 0 |
+| cf49b292 | 6 | 593 of 593 | 595 of 600 | 99.92% | 4 of 15,246 | 0 |
+| **All** | 29 | 2,878 of 2,878 | 2,887 of 2,900 | 99.93% | 14 of 73,631 | 1 |
+
+So the target is met for slots with a timely bid, and missed, at 99.55%, if every slot counts. Losses are too rare here to show what the spare's fix gains.
+
+All 13 unsold slots had a reorg in their last 240 ms, and the proposer was truly told "no bid". In two, no bid on the new parent had been sent yet. In the rest the first was sent 64 to 219 ms before the request, and none was saved by then.
+The links alone need 111 to 151 ms. A relay could hold such a request for the auction's first bid. That was not tried, since it changes what a date means.
+
+Nine of the refusals came from a relay whose own clock, disk, link or feed was impaired. Of the other five, three were `too_late`, and two were not traced.
+
+The broken rule was P4's second, by 16 ms, in slot 63 of seed 488315112. us-east was losing 11% of its packets, and the cores were also running the simulator's tests and a fourth network. Neither is proved to be the cause.
 
 ## Late deliveries
 
