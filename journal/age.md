@@ -113,6 +113,23 @@ The share of the link also fell to 70%, since parity and headers come on top. Ea
 | That, with a collection after each parcel | | | | 194 | 177 | 186 |
 | That, with `GOGC=1000` instead | | | | 207 | 184 | 176 |
 
+The third cause was CPU. Two parcels took both of a relay's cores for up to 200 ms. With three voters on three crowded cores, p99 was 238 and 303, against 163 with one parcel at a time and 116 to 125 intact.
+So parcels now get half of the cores. These runs of five voters on the quiet machine have all three changes:
+
+| | p99 in ms | Slowest | p99 in the burst | Mbit/s into all voters | Into the wiped one |
+|---|---|---|---|---|---|
+| Intact | 171, 169, 170 | 175, 172, 173 | 169, 165, 163 | | |
+| **Refill, as now** | 177, **195**, 177 | 191, 200, 203 | 167, 166, 163 | 331, 312, 326 | 102, 92, 102 |
+| At 62% of the link | 182, 187, 178 | 188, 190, 179 | 168, 165, 163 | 298, 284, 284 | 97, 83, 88 |
+| With a rest after each millisecond of work | 182, 177, 174 | 182, 179, 184 | 170, 168, 162 | 317, 322, 312 | 102, 106, 97 |
+
+    go run ./experiments/age -dir DIR -slots 70 -pieces 1500 seed
+    go run ./experiments/age -dir DIR -relay ./tollgate -set "slots=3 relay.bulk_mbit=300 network.interface_mbit=300 relay.cores=2 traffic.steady_ms=8000" refill
+
+The median pays 2 ms at most. **The goal of 10 ms at p99 is met in two runs of three**, and was in one of the three before them, which differed little. The two slowest bids of the run that missed were whole JSON bodies.
+The rests (`experiments/age/rests.patch`) look better, but three runs do not settle it. They are left out since they slow each core's parcels, which has not been measured on a faster link.
+Three voters at 150 Mbit/s now restore 160 in all, and 80 into the wiped one, in one run on busy cores.
+
 ## The archive
 
 The archive is each voter's cold tier, behind its disk. The search for a bid and its rules are unchanged, and work whether or not operators share a bucket.
