@@ -15,7 +15,7 @@ def play(binary, flags):
         out = subprocess.run([binary, "devnet", "--keep", "--history", run + "/history", *flags], text=True,
                              env={**os.environ, "TMPDIR": run, "TOLLGATE_LOG_LEVEL": "debug"}, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         for line in out.stdout.splitlines():
-            if line.startswith(("A new best", "PASS", "FAIL", "VOID", "tollgate:")):
+            if "VIOLATED" in line or line.startswith(("A new best", "PASS", "FAIL", "VOID", "tollgate:")):
                 print(line[:120])
         for log in glob.glob(run + "/*/*/relay.log"):
             for entry in (json.loads(line) for line in open(log) if line.startswith("{")):

@@ -69,7 +69,7 @@ type account struct {
 }
 
 // busy reports whether a sender's next upload must wait. A loan asks no scheduler, so the relay too bounds what is unproven.
-func (s *account) busy() bool { return s.uploading || s.staged >= maxStaged }
+func (s *account) busy() bool { return s.uploading || s.staged >= maxUnproven }
 
 // credit says whether a sender's word for a bid's value is taken. Every upload spends it, and a valid one earns it back.
 type credit struct{ from time.Duration }

@@ -45,10 +45,6 @@ type flight struct {
 // landed reports whether most regions hold a bid, or a better one is stored, or it has been refused.
 func (f *flight) landed() bool { return f.weighsUntil < f.lostAt }
 
-func (f *flight) leftAtOnce() bool {
-	return f.id != auction.Hash{} && !f.refused && f.shippedAt-f.launchedAt <= stall/2
-}
-
 func (f *flight) land(weighsUntil time.Duration) {
 	f.weighsUntil = min(f.weighsUntil, weighsUntil, f.lostAt-1)
 }

@@ -14,10 +14,8 @@ import (
 const (
 	wantLife = 3 * wantRefresh
 	// maxUnproven is how many of a builder's bids may have had a grant, at all the region's relays, and not yet be known to be valid.
-	// A large one holds the others back for longer, so it counts as several, and one that left at once counts as half.
+	// A large one holds the others back for longer, so it counts as several.
 	maxUnproven = 6
-	// maxStaged is the most that this can come to.
-	maxStaged = 2 * maxUnproven
 	// maxBorrowers bounds the bids that can start unasked at once, whatever the region's size.
 	maxBorrowers = 8
 	// maxUploads lets a better bid overtake an upload. More would only share the same cores.
@@ -78,14 +76,13 @@ func (s *scheduler) answer(to want, grant message.Grant) {
 	s.Send(to.from, &grant)
 }
 
-func (s *scheduler) unproven(builder auction.PublicKey) int {
-	halves := 0
+func (s *scheduler) unproven(builder auction.PublicKey) (bids int) {
 	for _, f := range s.list {
 		if f.rank.Builder == builder && s.Now < f.lostAt && !f.proven && f.rank.Beats(s.bar(f.key)) {
-			halves += 2*(1+f.bytes/windowBytes) - oneIf(f.leftAtOnce())
+			bids += 1 + f.bytes/windowBytes
 		}
 	}
-	return halves / 2
+	return bids
 }
 
 func (s *scheduler) onSent(from host.Route, m *message.Sent) {

@@ -240,18 +240,6 @@ func TestOneBuilderCannotHaveEveryGrantByUsingEveryRelay(t *testing.T) {
 	assert.Equal(t, &message.Grant{Key: onSale, Doubted: &auction.PublicKey{7}}, last)
 }
 
-func TestBidsThatLeaveAtOnceCountAsHalf(t *testing.T) {
-	for upload, counted := range map[time.Duration]int{stall / 3: 2, stall: 4} {
-		r := newRelay()
-		for n := range uint64(4) {
-			r.hear(1, &message.Sent{Key: onSale, Rank: rank(1000+n, 7)})
-			r.wait(upload)
-			r.hear(1, &message.Sent{Key: onSale, Rank: rank(1000+n, 7), ID: auction.Hash{1, byte(n)}, Done: true})
-		}
-		assert.Equal(t, counted, r.scheduler.unproven(auction.PublicKey{7}))
-	}
-}
-
 func TestAWithheldUploadStopsWeighing(t *testing.T) {
 	r := newRelay()
 	r.hear(1, &message.Sent{Key: onSale, Rank: rank(1, 1)})

@@ -40,17 +40,17 @@ func TestAStagedBidDoesNotMakeUpForOneThatFailed(t *testing.T) {
 
 func TestABuilderCannotFillTheSimulatorOnLoans(t *testing.T) {
 	r := newRelay()
-	for n := range uint64(3 * maxStaged) {
+	for n := range uint64(3 * maxUnproven) {
 		r.hear(1, &message.Loan{Open: true})
 		r.offer(listed(1), 1+n)
 		for _, request := range r.asked() {
 			r.stage(request)
 		}
 	}
-	require.Len(t, r.staged, maxStaged)
+	require.Len(t, r.staged, maxUnproven)
 
 	r.finish(0, nil)
-	assert.Equal(t, []host.RequestID{3*maxStaged - 1}, r.asked(), "its best goes once a check has ended")
+	assert.Equal(t, []host.RequestID{3*maxUnproven - 1}, r.asked(), "its best goes once a check has ended")
 }
 
 func TestABuildersBeatenPledgesHoldItsNextBidBackAtNoRelay(t *testing.T) {
@@ -93,12 +93,12 @@ func TestBidsThatWaitToBeOutbidCostTheirSenderNothing(t *testing.T) {
 		require.True(t, r.jobs[0].Launched, "%d wei", wei)
 		r.stage(r.asked()[0])
 	}
-	for n := range uint64(2 * maxStaged) {
-		if bid(1 + n); n == maxStaged-1 {
+	for n := range uint64(2 * maxUnproven) {
+		if bid(1 + n); n == maxUnproven-1 {
 			r.finish(host.RequestID(n), nil)
 		}
 	}
-	r.finish(maxStaged, replication.Outbid)
+	r.finish(maxUnproven, replication.Outbid)
 	bid(100)
 }
 
