@@ -17,9 +17,8 @@ Of 37,000 fresh seeds, 25,500 ran at 9bd3c775 and 11,500 at 8ec93e80. Three fail
 
 | Seed | Commit | What |
 |---|---|---|
+| 8022 | `af91a5e` | `fair`: under a flood, an unlisted builder's bid is saved after 1.33 s, and the limit is 1.2. It was the only failure in 1,200 flood seeds |
 
 ## Small faults that a tester found with the manual alone
 
 - A roster whose accented name was decomposed by hand has another fingerprint, since stored fingerprints must not change. `roster assemble` writes the composed form, and `roster validate` points out the other.
-
-Flood seed 8022 fails `fair` at `af91a5e`: an unlisted builder's bid is saved after 1.33 s, and the limit is 1.2. It was the only failure in 1,200 flood seeds.
