@@ -69,4 +69,6 @@ It costs a healthy network nothing that three alternating runs could show. `ospr
   The requests pass through the devnet's proxy, which was as short of CPU as the relays, and the checker goes by when they were sent.
 - The simulator does not collapse, since its starved relays get no slower with more work. The rules run there, but only unit tests fail without them.
 
+**A slip.** A scheduler that had seen no bid took its first for a large one, and kept resting once it knew better. After a cold start that cost a small bid its slot, in one or two of 12 runs of `faults-short`.
+
 **Wrong guesses.** I first blamed parity that grows with congestion. It was a sixth of the bulk packets. More patience for holders, going by timers alone, saved 55 and 12 bids where its control saved 57 and 5.

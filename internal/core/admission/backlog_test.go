@@ -36,6 +36,15 @@ func TestABacklogSpacesLargeBidsEvenOnceTheyAreStored(t *testing.T) {
 	assert.Less(t, waits(largeBid, time.Second), waitLimit)
 }
 
+func TestAFirstBidThatTurnsOutSmallEndsTheRest(t *testing.T) {
+	r := newRelay()
+	r.allLateBy(20 * ms)
+	r.want(1, 1)
+	assert.NotEmpty(t, r.granted())
+	r.carry(1, 20_000, 10*ms)
+	assert.Less(t, r.untilGranted(false), 200*ms)
+}
+
 // Queues show only once the bids have left, so after each lull the regions together send more than the cores can take.
 func TestRegionsTakeTurnsJustAfterAnOverload(t *testing.T) {
 	r := newRelay()

@@ -57,12 +57,14 @@ type flights struct {
 	list []*flight
 	// launchedAt is when the latest bid was granted. No other is before restUntil.
 	launchedAt, restUntil time.Duration
+	// backlog is the network's longest since then.
+	backlog time.Duration
 }
 
 func (fs *flights) launch(from roster.RelayID, key auction.Key, rank auction.Rank) *flight {
 	f := &flight{from: from, key: key, rank: rank, reserved: true, uploading: true, launchedAt: fs.Now, lostAt: fs.Now + fs.flightLimit()}
 	f.stallsAt, f.overdueAt, f.weighsUntil = fs.Now+max(stall, fs.foreseen()), fs.Now+max(uploadHold, fs.foreseen()), f.lostAt
-	fs.list, fs.launchedAt = append(fs.list, f), fs.Now
+	fs.list, fs.launchedAt, fs.backlog = append(fs.list, f), fs.Now, 0
 	return f
 }
 
@@ -170,8 +172,9 @@ func (fs *flights) onTrial(key auction.Key, rank *auction.Rank) bool {
 
 // rest spaces the grants of large bids while the network is short of CPU. Its queues must drain, or no relay could serve.
 func (fs *flights) rest() {
-	rest := min(fs.Peers.Backlog()*time.Duration(cmp.Or(fs.usualBytes, restBytes))/restBytes, longestRest)
-	if fs.restUntil = max(fs.restUntil, fs.launchedAt+rest); rest > uploadHold {
+	fs.backlog = max(fs.backlog, fs.Peers.Backlog())
+	rest := min(fs.backlog*time.Duration(cmp.Or(fs.usualBytes, restBytes))/restBytes, longestRest)
+	if fs.restUntil = fs.launchedAt + rest; rest > uploadHold && fs.usualBytes > 0 {
 		fs.room.noneUntil = fs.Now + delayMemory
 	}
 }
