@@ -18,8 +18,15 @@ const (
 	clockMemory = 4500 * time.Millisecond
 )
 
+// settledAgreement turns to the rounds before the bursts if each slot's last came too late to be served.
 func settledAgreement(x *evidence.Index, c *Check) {
-	for _, round := range x.Rounds(history.Settled) {
+	if judgeSettled(x, c, history.Settled); c.Judged == 0 {
+		judgeSettled(x, c, history.Probe)
+	}
+}
+
+func judgeSettled(x *evidence.Index, c *Check, kind history.AskKind) {
+	for _, round := range x.Rounds(kind) {
 		round = evidence.Filter(round, evidence.Answered)
 		if len(round) < 2 || !x.Settled(round) {
 			continue

@@ -228,6 +228,13 @@ var convictions = []struct {
 	{"other payload returned", "exact_payload", func(h *history.History) { h.Deliveries[0].Returned[5]++ }},
 	{"other contents published", "exact_payload", func(h *history.History) { h.Publications[0].Content[5]++ }},
 	{"two settled winners", "settled_agreement", splitWinner(ok)},
+	{"two in a quiet round, with no settled one", "settled_agreement", both(splitWinner(ok), func(h *history.History) {
+		for _, ask := range h.Asks {
+			if ask.Kind == history.Settled {
+				ask.Kind, ask.Round = history.Probe, 99
+			}
+		}
+	})},
 	{"every header refused", "answered", refuseAll},
 	{"slow headers", "answered", func(h *history.History) { h.Asks[0].Answered, h.Asks[2].Answered = ht.At(0), ht.At(0) }},
 	{"one feed's fork stops the others", "answered", both(reorgAtA, add(probe("c", 1700, unavailable, 0), probe("c", 1800, unavailable, 0)))},
