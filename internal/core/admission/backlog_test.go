@@ -37,12 +37,15 @@ func TestABacklogSpacesLargeBidsEvenOnceTheyAreStored(t *testing.T) {
 }
 
 func TestAFirstBidThatTurnsOutSmallEndsTheRest(t *testing.T) {
-	r := newRelay()
-	r.allLateBy(20 * ms)
-	r.want(1, 1)
-	assert.NotEmpty(t, r.granted())
-	r.carry(1, 20_000, 10*ms)
-	assert.Less(t, r.untilGranted(false), 200*ms)
+	for _, sent := range []*message.Sent{{ID: auction.Hash{1}, Bytes: 20_000, Done: true}, {Returned: true}} {
+		r := newRelay()
+		r.allLateBy(20 * ms)
+		r.want(1, 1)
+		assert.NotEmpty(t, r.granted())
+		sent.Key, sent.Rank = onSale, rank(1, 1)
+		r.hear(1, sent)
+		assert.Less(t, r.untilGranted(false), 200*ms)
+	}
 }
 
 // Queues show only once the bids have left, so after each lull the regions together send more than the cores can take.

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 const (
 	// launchBytes is what a bid's messages, checks and syncs cost, in bytes of payload.
 	launchBytes = 100_000
-	// Bids of restBytes, or of a size not yet known, leave a whole backlog apart. longestRest leaves a waiting bid time for its turn.
+	// Bids of restBytes, or a first one that is still being uploaded, leave a whole backlog apart. longestRest leaves a waiting bid time for its turn.
 	restBytes, longestRest = 1 << 20, waitLimit * 5 / 6
 	// An upload is passed over if it reports no bytes for stall, or is unfinished after uploadHold. Only its
 	// builder says when it ends. Neither is less than the delay, since slow relays make slow uploads too.
@@ -173,7 +172,11 @@ func (fs *flights) onTrial(key auction.Key, rank *auction.Rank) bool {
 // rest spaces the grants of large bids while the network is short of CPU. Its queues must drain, or no relay could serve.
 func (fs *flights) rest() {
 	fs.backlog = max(fs.backlog, fs.Peers.Backlog())
-	rest := min(fs.backlog*time.Duration(cmp.Or(fs.usualBytes, restBytes))/restBytes, longestRest)
+	bytes := fs.usualBytes
+	if bytes == 0 && slices.ContainsFunc(fs.list, func(f *flight) bool { return f.uploading }) {
+		bytes = restBytes
+	}
+	rest := min(fs.backlog*time.Duration(bytes)/restBytes, longestRest)
 	if fs.restUntil = fs.launchedAt + rest; rest > uploadHold && fs.usualBytes > 0 {
 		fs.room.noneUntil = fs.Now + delayMemory
 	}
