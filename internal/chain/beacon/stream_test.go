@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -126,7 +127,10 @@ func TestCatchUpWaitsForTheEndOfAStream(t *testing.T) {
 	t.Parallel()
 	scripted := chain.NewServer(newPlan(t, chain.Script{}, 1), chain.ServerOptions{}).Handler()
 	streams := make(chan net.Conn, 1)
+	var gate sync.RWMutex // or the client could connect again before the test has looked
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		gate.RLock()
+		defer gate.RUnlock()
 		if r.RequestURI != eventsPath {
 			scripted.ServeHTTP(w, r)
 		} else if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
@@ -145,12 +149,16 @@ func TestCatchUpWaitsForTheEndOfAStream(t *testing.T) {
 		require.Eventually(t, connected.Load, 20*time.Second, time.Millisecond)
 		socket := client.feeds[0].socket.Load()
 		require.NoError(t, conn.SetLinger(linger))
-		require.NoError(t, conn.Close())
+		gate.Lock()
+		closed := conn.Close()
 		for ended := false; !ended; { // a busy kernel may pass it on later
 			ended = true
 			_ = socket.raw.Control(func(fd uintptr) { _, ended = unread(fd) })
 		}
 		client.CatchUp()
-		require.False(t, connected.Load())
+		vouches := connected.Load()
+		gate.Unlock()
+		require.NoError(t, closed)
+		require.False(t, vouches)
 	}
 }
