@@ -128,7 +128,7 @@ func (n *secured) timedAsVisible(t *testing.T, slot auction.Slot, block auction.
 func TestABidThatFailsOnCollateralIsWithdrawnAndEndsThePrivilege(t *testing.T) {
 	n := startSecured(t)
 	failsAndIsGone := func(parent *chain.Parent, header ethtest.Header, verdict func() answer) bool {
-		if verdict().status == http.StatusServiceUnavailable {
+		if code := verdict().status; code == http.StatusServiceUnavailable || code == http.StatusTooManyRequests { // no verdict, or no turn
 			return false
 		}
 		verdict().requireRefusal(t, auction.SimulationFailed)
