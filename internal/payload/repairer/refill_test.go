@@ -74,13 +74,19 @@ func TestAHolderThatTwoVotersFetchFromKeepsItsLinksQueueShort(t *testing.T) {
 	})
 }
 
+// refillingFromTwo has just wiped relay 0, which shared so many bids with each of the others.
+func refillingFromTwo(t *testing.T, linkBits int64, bids auction.Slot, bytes int) *cluster {
+	c := (&cluster{t: t, linkBits: linkBits}).fill(0)
+	c.save(bids, bytes, 0, 1)
+	c.save(bids, bytes+1, 0, 2)
+	c.start(0, vfs.NewMem())
+	return c
+}
+
 // Live bids wait in the same queue.
 func TestHoldersThatCatchUpTogetherKeepTheFetchersQueueShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := (&cluster{t: t, linkBits: 40_000_000}).fill(0)
-		c.save(4, 4_000_000, 0, 1)
-		c.save(4, 4_000_001, 0, 2)
-		c.start(0, vfs.NewMem())
+		c := refillingFromTwo(t, 40_000_000, 4, 4_000_000)
 		time.Sleep(1500 * time.Millisecond)
 		c.relays[1].Yield(2 * time.Second)
 		c.relays[2].Yield(2 * time.Second)
@@ -92,10 +98,7 @@ func TestHoldersThatCatchUpTogetherKeepTheFetchersQueueShort(t *testing.T) {
 
 func TestAParcelStaysOnOfferWhileAnotherHolderHasTheFloor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := (&cluster{t: t, linkBits: 1_000_000}).fill(0)
-		c.save(2, 3_000_000, 0, 1)
-		c.save(2, 3_000_001, 0, 2)
-		c.start(0, vfs.NewMem())
+		c := refillingFromTwo(t, 1_000_000, 2, 3_000_000)
 		time.Sleep(110 * time.Second) // for three parcels in a row, of 34 each
 		c.requireTwoCopies()
 		assert.Less(t, c.sent.Load(), int64(12_100_000), "a parcel was begun again")
