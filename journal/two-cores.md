@@ -61,5 +61,5 @@ That run did not record its writes, so this cause is inferred. The checker now g
 One run in about 25, such as seed 90506050, broke no rule but had no settled round to judge. Each slot's last bid was answered after 590 ms, so the round came after the last header.
 The checker then judges the quiet rounds by the same rule, which gave that run one, so its P5 now counts as tested. A run can still have none.
 
-The margin is about a quarter of the CPU. With two networks on three cores, about half of the runs kept every promise. The others mostly had over 1% of headers take over 200 ms.
+At 1cd18937 ten runs of ten passed on two cores, among them the three seeds that had failed. The margin is under a quarter of the CPU. With two networks on three cores, about half of the runs kept every promise. The others mostly had over 1% of headers take over 200 ms.
 An idle network still takes 0.8 of a core, at about 250 µs a message, and no one function has a tenth of that.

@@ -56,7 +56,7 @@ Each run has three slots. The other cores of the 32-core VM were busy, and its s
 | No stale loans, and nothing else | 3 | 0 of 3 | 8 to 19 | 94% |
 | Retries, hedges and gossip wait for the queues | 1, 1, 2 | 3, 1 and 2 of 3 | 21 to 76 | 4%, 61%, 38% |
 | Those, and grants rest | 1, 2, 1 | 2, 3 and 0 of 3 | 17 to 40 | 45%, 24%, 57% |
-| **Those, and no stale loans** | 1 to 4 | 12 of 12 | 28 to 47 | 12%, 3%, 36%, 18% |
+| **Those, and no stale loans** | 1 to 5, 1 | 18 of 18 | 28 to 47 | 12%, 3%, 36%, 18%, 20%, 20% |
 | Those, and the backlog falls slowly. Not kept | 1, 2 | 6 of 6 | 26 to 40 | 5%, 16% |
 
 It costs a healthy network nothing that three alternating runs could show. `osprey-full` on 40 relays and 32 cores had a p99 of 411, 316 and 301 ms, against 533, 342 and 321.
@@ -64,7 +64,7 @@ It costs a healthy network nothing that three alternating runs could show. `ospr
 ## What is left
 
 - Queues show only after bids have left. After each lull every region sends one, often the same one, and relays are stale for a second or two. `TestRegionsTakeTurnsJustAfterAnOverload` is expected to fail.
-- Deliveries took up to 1.7 s, and 2.6 s with the last row's relays. When beacon nodes are slow, each relay that has the signed block sends the payload to every region.
+- Deliveries took up to 2.2 s, and 2.6 s with the last row's relays. When beacon nodes are slow, each relay that has the signed block sends the payload to every region.
 - In most of these runs the checker found one or two dates with two winners. In the five that were traced, one side of the split had read the request 171 to 501 ms after its date, which then binds no relay.
   The requests pass through the devnet's proxy, which was as short of CPU as the relays, and the checker cannot see that wait.
 - The simulator does not collapse, since its starved relays get no slower with more work. The rules run there, but only unit tests fail without them.
