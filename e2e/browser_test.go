@@ -107,6 +107,7 @@ func TestTheMapOfNineRegionsWithLongNamesSaysWhichLinksAreCutOrSlow(t *testing.T
 		require.NoError(t, err)
 	}
 	require.NoError(t, visit(t, chromium, n.Relays()[0].AdminURL(),
+		fmt.Sprintf("#links .bad:has-text('not known yet'):has-text('%s')", regions[2]),
 		fmt.Sprintf("#links .bad:has-text('packets from %s do not arrive in %s')", regions[2], regions[6]),
 		fmt.Sprintf("#links .warn:has-text('%s'):has-text('%s')", regions[0], regions[3]),
 		fmt.Sprintf("steady=#links .bad:has-text('no answer from'):has-text('%s')", regions[8]),

@@ -55,6 +55,27 @@ export function byLink(faults) {
   return links;
 }
 
+/** Both ends of a one-way cut lose their replies, and take about 5 s to find which of them needs the detour. */
+const SETTLE_MS = 8000;
+/** When each cut link began to look as it does now. @type {Map<string, number>} */
+let cutSince = new Map();
+
+/**
+ * Leaves out the direction of each cut that has lately changed.
+ * @type {(links: Map<string, Fault[]>) => Map<string, Fault[]>}
+ */
+export function settled(links) {
+  const [now, before] = [performance.now(), cutSince];
+  cutSince = new Map();
+  return new Map([...links].map(([link, faults]) => {
+    if (faults[0].label !== "Cut") return [link, faults];
+    const look = JSON.stringify(faults.map((fault) => fault.ends));
+    const since = before.get(look) ?? now;
+    cutSince.set(look, since);
+    return [link, now - since < SETTLE_MS ? [{ ...faults[0], ways: [] }] : faults];
+  }));
+}
+
 const list = new Intl.ListFormat("en-GB");
 
 /** @type {(links: Map<string, Fault[]>) => Element[]} */
@@ -71,7 +92,9 @@ export function inWords(links) {
     const [from, to] = fault.ends;
     if (fault.label === "Slow") lines.push(line(fault, fault.words));
     if (fault.label !== "Cut") continue;
-    lines.push(line(fault, `${fromOtherEnd ? `no packets pass either way between ${from} and ${to}` : `packets from ${from} do not arrive in ${to}`}, so messages take a longer way`));
+    const cause = fromOtherEnd ? `no packets pass either way between ${from} and ${to}` : `packets from ${from} do not arrive in ${to}`;
+    const unsure = `messages between ${list.format(fault.ends.toSorted())} take a longer way. Which way is cut is not known yet`;
+    lines.push(line(fault, fault.ways.length > 0 ? `${cause}, so messages take a longer way` : unsure));
   }
   return lines;
 }

@@ -2,7 +2,7 @@
 
 import { html, span, svg, table } from "./dom.js";
 import { holder } from "./held.js";
-import { byLink, faultsIn, inWords, isLost, pair } from "./links.js";
+import { byLink, faultsIn, inWords, isLost, pair, settled } from "./links.js";
 /** @import {Fault, View} from "./links.js" */
 /** @import {Look, Region, Status} from "./types.js" */
 
@@ -86,7 +86,7 @@ const row = ({ region, tone, own }, i) => [
 /** @type {(status: Status, looks: Look[], room: number) => {map: Element[], faults: Element[]}} */
 export function regionMap(status, looks, room) {
   const views = holdViews([...looks, status].flatMap(({ region, regions }) => (regions ? [[region, { from: region, regions }]] : [])));
-  const faults = byLink(holdFaults(faultsIn(views)));
+  const faults = settled(byLink(holdFaults(faultsIn(views))));
   const named = status.regions.length <= FEW && status.regions.every((region) => ruler.measureText(region.name).width <= SHORT_NAME_PX);
   const width = Math.min(room, named ? MAX_WIDTH : 0.75 * MAX_WIDTH);
   const spots = onRing(status, width, named ? NAMED_RADIUS : NUMBERED_RADIUS);
