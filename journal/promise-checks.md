@@ -200,7 +200,10 @@ Delivery had not been tried at a relay that was just wiped, or near the cut-off.
 Not fixed:
 
 - If a proposer's two blocks split the vote, neither is released, and both builders' collateral stays on hold until a verdict comes.
-- With five relays on one core, one envelope of 13 took just over 1 s amid link faults, and 1 of 100 reads, sent 20 at a time, got 503.
+- With five relays on one core, one envelope of 13 took just over 1 s amid link faults, and 1 of 100 reads, sent 20 at a time, got 503. That was at e2298b46, beside another run.
+  Alone, and after more work on overload, the same load passed at b18294dc and 0722bebf.
 
 An earlier check had failed on one unsold slot, with a reorg and two stuttering relays. Its record shows only true answers. The cores were full,
 the one timely bid on the new parent took 1.3 s to store, and the proposer had by then stopped asking. The rule that failed is unchanged.
+
+Nine runs of random faults and upgrades then passed at a836cd49 and 8aaba1cd. Ten scripted ones passed at d69bc73b, d3e4b652 and 5fee7696.
