@@ -14,6 +14,11 @@ const (
 // backlog says that what has come since one instant may lie unread until another.
 type backlog struct{ since, until time.Duration }
 
+// firstBacklog allows for a hold-up that a new node did not see. The news of its roster may have lain unread, with requests behind it.
+func firstBacklog(now time.Duration) []backlog {
+	return []backlog{{since: now - time.Hour, until: now + longestCatchUp}}
+}
+
 // noteBacklog is for an event that comes long after the timer should have, before the clocks move to it.
 func (h *Host) noteBacklog(now time.Duration) {
 	b := backlog{since: h.Now, until: now + min(catchUpFactor*(now-h.wake), longestCatchUp)}

@@ -67,6 +67,7 @@ func New(r *roster.Roster, id roster.RelayID, slotDuration time.Duration, seed u
 	self, _ := r.Member(id)
 	return &Host{
 		Roster: r, Self: self, Peers: peers.NewView(r, self), Boot: seed, SlotDuration: slotDuration, Now: now, wake: now, heldUpAt: now, pausedAt: now,
+		backlogs:        firstBacklog(now),
 		AttestationsDue: func(auction.Slot) time.Duration { return slotDuration / 3 },
 		PayloadDue:      func(auction.Slot) time.Duration { return 0 },
 		ParentRootOf:    func(auction.Opening) auction.Hash { return auction.Hash{} },

@@ -81,6 +81,10 @@ var gossipMutants = []mutant{
 		"h.Backlog()", "0",
 	},
 	{
+		"a new node allows for a hold-up", Agreed, "host/host.go",
+		"firstBacklog(now)", "nil",
+	},
+	{
 		"proof needs a quorum's words", Agreed, "agreement/agreement.go",
 		"w.isQuorum(^known) || ", "",
 	},

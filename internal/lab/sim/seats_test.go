@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -216,4 +217,30 @@ func TestAnOperatorsFileFollowsSeatsThatHaveMoved(t *testing.T) {
 	assert.Contains(t, w.progress(2).Note, "waits until saved bids are repaired")
 	w.holdSlots(12)
 	w.demandInForce(next)
+}
+
+// The relay stirs for long enough to ask for the new roster, which then lies unread ahead of the requests.
+func TestARelayThatSleptThroughAMoveNamesTheSameWinner(t *testing.T) {
+	t.Parallel()
+	for stirs := 10 * ms; stirs < 200*ms; stirs += 20 * ms {
+		t.Run(stirs.String(), func(t *testing.T) {
+			w := movingCoop(t, uint64(stirs), 3, 1, 1)
+			sleeper, slot := w.relays[3], w.slotOnSale(w.now)+12
+			wake := w.slotStart(slot) - 500*ms
+			w.pause(sleeper, wake-2*time.Second-stirs-w.now)
+			w.at(wake-2*time.Second, func() { w.pause(sleeper, 2*time.Second) })
+			w.die(never, 0)
+			w.passSlots(int(slot - w.slotOnSale(w.now)))
+			require.Equal(t, 1, w.moves())
+			key, answers := w.open(slot), map[*relay]int{}
+			for at := wake - time.Second; at < wake; at += 50 * ms {
+				w.at(at, func() {
+					w.offer(w.newBid(key, uint64(w.now/ms), 1), w.relays[2])
+					w.poll(everyone, key, func(r *relay, _ host.Answer) { answers[r]++ })
+				})
+			}
+			w.runUntil(wake + time.Second)
+			require.Equal(t, 20, answers[sleeper])
+		})
+	}
 }
