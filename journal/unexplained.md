@@ -18,6 +18,7 @@ Of 37,000 fresh seeds, 25,500 ran at 9bd3c775 and 11,500 at 8ec93e80. Three fail
 | Seed | Commit | What |
 |---|---|---|
 | 8022 | `af91a5e` | `fair`: under a flood, an unlisted builder's bid is saved after 1.33 s, and the limit is 1.2. It was the only failure in 1,200 flood seeds |
+| 250008110486 | 03c9755b | `progress`: after relays were starved, a scheduler gave a small bid no grant for 1.4 s. Two later fixes to its [rest](bugs/s10-collapse.md) fit that, but they change how the seed plays |
 
 ## Small faults that a tester found with the manual alone
 
