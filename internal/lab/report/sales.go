@@ -27,6 +27,10 @@ type Sales struct {
 
 func sales(x *evidence.Index) Sales {
 	var s Sales
+	answered := func(d *history.Delivery) bool { return d.Outcome == history.OK }
+	if len(x.ChainEvents)+len(x.Publications) == 0 && slices.ContainsFunc(x.Deliveries, answered) {
+		return s // only the chain's own history shows which of those were published
+	}
 	var fetched float64
 	asks := evidence.Filter(x.Asks, func(ask *history.Ask) bool { return ask.Kind == history.Proposer })
 	for _, asks := range evidence.GroupBy(evidence.InOrder(asks, (*history.Ask).Began), func(ask *history.Ask) uint64 { return ask.Slot }) {

@@ -47,3 +47,12 @@ func TestASlotWhoseBidsCameTooLateIsStillReported(t *testing.T) {
 	require.Equal(t, report.Sales{NoBid: []uint64{ht.Slot}}, sales)
 	require.Contains(t, sales.Summary(), "no bid sent in time")
 }
+
+func TestNoSlotIsCalledUnsoldForWantOfTheChainsHistory(t *testing.T) {
+	h := &history.History{Run: ht.Healthy().Run}
+	h.Add(ht.Bid(ht.Call("a", 0, 150, history.OK), 30), ht.Ask(ht.Call("a", 500, 600, history.OK), history.Proposer, 30),
+		history.Signing{At: ht.At(700), Block: ht.Block(30)}, history.Delivery{Call: ht.Call("a", 800, 900, history.OK), Block: ht.Block(30)})
+	require.Zero(t, report.Build(h).Sales)
+	h.Add(ht.Healthy().ChainEvents[0])
+	require.NotEmpty(t, report.Build(h).Sales.Unsold)
+}
