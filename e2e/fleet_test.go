@@ -39,6 +39,7 @@ func TestTheFleetsRecipeMovesNoSecret(t *testing.T) {
 	}
 	sh := &shell{t: t, dir: t.TempDir()}
 	sh.write("fleet.txt", fleet.String())
+	sh.write("builder-key.toml", "# the one key that all relays share\n")
 	sh.write("common.toml", "beacon_nodes = ['http://localhost:5052']\nsimulator = 'none'\ntrusted_proxies = ['10.0.0.5', '10.0.1.0/28']\n")
 	command := exec.CommandContext(t.Context(), "bash", "-c", strings.Join(script, "\n"))
 	command.Dir = sh.dir
@@ -52,6 +53,9 @@ func TestTheFleetsRecipeMovesNoSecret(t *testing.T) {
 		setup, err := config.LoadSetup(filepath.Join(sh.dir, fmt.Sprintf("root@host-%d.invalid", i), "tollgate.toml"))
 		require.NoError(t, err)
 		require.Equal(t, "[10.0.0.5/32 10.0.1.0/28]", fmt.Sprint(setup.Relay.Proxies()))
+		shared, err := os.Stat(filepath.Join(filepath.Dir(setup.Relay.KeyFile), "builder-key.toml"))
+		require.NoError(t, err)
+		require.EqualValues(t, 0o600, shared.Mode())
 		keys, err := os.ReadFile(setup.Relay.KeyFile)
 		require.NoError(t, err)
 		secrets := regexp.MustCompile("[0-9a-f]{64}").FindAllString(string(keys), -1)
