@@ -37,5 +37,5 @@ The costs were fitted to the two Osprey rows, so only the `kestrel` rows test th
 
 ## Timing the fifth release on these workloads
 
-Its lab lacks the pool. `experiments/workloads/lab-for-694644c.patch` adds these changes to it. Give that devnet the unpatched program with `--relay`.
+Its lab lacks the pool. `experiments/workloads/lab-for-694644c.patch` adds these changes to it, and the shaper's cheaper alarm. Give that devnet the unpatched program with `--relay`.
 One 32-core machine then plays all of `osprey-full`, with bids at most 7 ms late at p99. In three runs of two slots the release had a p99 of 762, 406 and 373 ms. The first shared a busy host.
