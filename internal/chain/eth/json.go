@@ -69,6 +69,19 @@ func recast[To, From ~[]byte](list []From) []To {
 // tiny values would take many times its size to decode.
 const maxJSONValues = 2 * payload.MaxPieces
 
+// maxSmallJSON bounds a message, and a payload's small fields together, at many times
+// their real size. The libraries that read them make several copies, and quote them in errors.
+const maxSmallJSON = 64 << 10
+
+var errNotSmall = errors.New("the message, or the payload's small fields, take over 64 KiB")
+
+func (e *executionJSON) smallBytes() (size int) {
+	for name, value := range e.SmallFields {
+		size += len(name) + len(value)
+	}
+	return size
+}
+
 // valueCounter fails a read past maxJSONValues. It repeats any error, since a peek would swallow it.
 type valueCounter struct {
 	io.Reader
@@ -123,6 +136,9 @@ func FrameFromJSON(fork Fork, text []byte) (frame []byte, err error) {
 func (s *submissionJSON) frame(fork Fork) ([]byte, error) {
 	if s.Message == nil || s.Execution == nil || s.Bundle == nil || s.Requests.Kind() != '{' || s.Signature == nil {
 		return nil, errIncomplete
+	}
+	if s.Execution.smallBytes() > maxSmallJSON {
+		return nil, errNotSmall
 	}
 	f := &Frame{Fork: fork, Trace: SignedTrace(*s.Message), Execution: new(deneb.ExecutionPayload)}
 	f.Trace.Signature = Signature(*s.Signature)

@@ -3,6 +3,7 @@ package eth
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -21,7 +22,11 @@ const (
 	liftedMark = '!'
 	// maxSpareRuns is a blob's worth.
 	maxSpareRuns = 8
+	// maxUnlifted bounds what the decoder must buffer of one string.
+	maxUnlifted = 1 << 20
 )
+
+var errLongString = errors.New("a string of over 1 MiB must be plain hex")
 
 // hexLifter passes on JSON text without the bulk of its long hex strings, which it decodes in whole runs.
 // The JSON decoder would buffer each such string whole, and scan it a byte at a time.
@@ -29,6 +34,8 @@ type hexLifter struct {
 	from *bufio.Reader
 	// passed counts the bytes given out.
 	passed int64
+	// openedAt is what passed was just after the last opening quote.
+	openedAt int64
 	// inString is set between quotes, opened just after the first, and escaped just after a backslash.
 	inString, opened, escaped bool
 	// lifted has the runs for the mark at each place.
@@ -55,6 +62,12 @@ func (l *hexLifter) release() {
 // Read waits for input only if it has nothing to return.
 func (l *hexLifter) Read(p []byte) (n int, err error) {
 	for n < len(p) && (n == 0 || l.hasQuoteNear()) {
+		if l.opened {
+			l.openedAt = l.passed
+		}
+		if l.inString && l.passed-l.openedAt > maxUnlifted {
+			return n, errLongString
+		}
 		if l.opened && l.lift() {
 			p[n], n, l.passed = liftedMark, n+1, l.passed+1
 			continue

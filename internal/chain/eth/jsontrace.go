@@ -27,6 +27,9 @@ type messageJSON SignedTrace
 func (m *messageJSON) MarshalJSON() ([]byte, error) { return json.Marshal(SignedTrace(*m).message()) }
 
 func (m *messageJSON) UnmarshalJSON(text []byte) error {
+	if len(text) > maxSmallJSON {
+		return errNotSmall
+	}
 	message := builderapi.GloasBidTrace{Trace: new(builderapi.BidTrace)}
 	if _, err := findMember(text, "parent_block_root"); err != nil {
 		if err := message.Trace.UnmarshalJSON(text); err != nil {
