@@ -1,12 +1,15 @@
 package e2e
 
 import (
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
@@ -74,4 +77,40 @@ func TestAChangeIsApprovedAndWithdrawnByCommand(t *testing.T) {
 		require.Error(t, err)
 		assert.Contains(t, string(output), want)
 	}
+}
+
+func TestAVoterThatApprovesItsOwnRemovalCanRestart(t *testing.T) {
+	n := startRegistered(t)
+	n.nextAuction()
+	sh := &shell{t: t, dir: n.Dir, temp: t.TempDir()}
+	sh.write("head.toml", sh.run("roster show --config tokyo-1/relay.toml"))
+	n.approve(sh, sh.run("roster next --from head.toml --remove tokyo-1 --first-slot 1000"), tokyo)
+
+	_, err := config.LoadSetup(filepath.Join(n.Dir, "tokyo-1", "relay.toml"))
+	require.NoError(t, err)
+	require.NoError(t, n.breakNow(t, scenario.Kill, "tokyo-1")())
+	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Ready && s.Voter && s.Roster.Approves == 2 })
+	n.bid(t, tokyo, n.nextAuction().Final(), 100)
+}
+
+func TestEditsOfAWaitingFileOutliveItsChange(t *testing.T) {
+	n := startRegistered(t)
+	n.nextAuction()
+	const at = " --config us-east-1/relay.toml"
+	sh := &shell{t: t, dir: n.Dir, temp: t.TempDir()}
+	sh.write("head.toml", sh.run("roster show"+at))
+	next := sh.run("roster next --from head.toml --remove eu-west-1 --first-slot 1000")
+	n.approve(sh, next, usEast)
+
+	// The same socket under another spelling, so that the network runs on.
+	address := n.Roster.Relays[tokyo].Address
+	moved := strings.Replace(address, ":", ":0", 1)
+	sh.write("roster.toml", strings.Replace(next, address, moved, 1))
+	assert.Contains(t, sh.run("roster show"+at), moved)
+
+	sh.run("roster withdraw" + at)
+	installed, err := config.LoadRoster(filepath.Join(n.Dir, "roster.toml"))
+	require.NoError(t, err)
+	assert.Equal(t, n.Roster.Fingerprint(), installed.Fingerprint())
+	assert.Equal(t, moved, installed.Relays[tokyo].Address)
 }

@@ -41,6 +41,28 @@ func (f *memberFlags) head(ctx context.Context) (head *membership.File, path str
 	return head, settings.Roster, err
 }
 
+// asEdited returns the text of an agreed roster, with the edits of any later file that waits at path.
+func asEdited(head *membership.File, path string) ([]byte, error) {
+	waiting, err := config.LoadRoster(path)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "No edits are taken from the installed roster: %v\n", err)
+		return head.Document, nil
+	}
+	if waiting.Network() != head.Network || waiting.Version <= head.Version {
+		return head.Document, nil
+	}
+	agreed, err := config.ParseRoster("the roster in force", head.Document)
+	if err != nil {
+		return nil, err
+	}
+	agreed.TakeEdits(waiting)
+	text, err := agreed.Marshal()
+	if err != nil {
+		return nil, fmt.Errorf("the edits in %s do not fit version %d: %w", path, head.Version, err)
+	}
+	return text, nil
+}
+
 // choose installs a roster, and gives the relay the operator's word for it in place of any other.
 func (f *memberFlags) choose(ctx context.Context, path string, text []byte, word membership.Approved) (now membership.Progress, err error) {
 	if err = installRoster(path, text); err == nil {
@@ -68,9 +90,13 @@ func installRoster(path string, text []byte) error {
 type rosterShowCmd struct{ memberFlags }
 
 func (c *rosterShowCmd) Run(ctx context.Context) error {
-	head, _, err := c.head(ctx)
+	head, path, err := c.head(ctx)
+	if err != nil {
+		return err
+	}
+	text, err := asEdited(head, path)
 	if err == nil {
-		_, err = os.Stdout.Write(head.Document)
+		_, err = os.Stdout.Write(text)
 	}
 	return err
 }
@@ -121,7 +147,11 @@ func (c *rosterWithdrawCmd) Run(ctx context.Context) error {
 	if approved, err := config.LoadRoster(path); err == nil && approved.Fingerprint() == head.Listing().Fingerprint {
 		return errors.New("this relay approves no change that has yet to be agreed: undo an agreed one with another")
 	}
-	if _, err = c.choose(ctx, path, head.Document, membership.Approved{Roster: head.Listing().Fingerprint}); err == nil {
+	text, err := asEdited(head, path)
+	if err != nil {
+		return err
+	}
+	if _, err = c.choose(ctx, path, text, membership.Approved{Roster: head.Listing().Fingerprint}); err == nil {
 		fmt.Printf("This relay stays with version %d, unless the vote on its successor has begun. Watch `tollgate status`.\n", head.Version)
 	}
 	return err

@@ -19,7 +19,7 @@ type Setup struct {
 	BuilderKey *eth.SecretKey
 	// Shelf is nil unless they name an archive.
 	Shelf archive.Shelf
-	// Self is the relay's own entry in the roster, or in the one before if the roster gives it a key that it does not have yet.
+	// Self is the relay's own entry in the roster, or in the one before if the roster leaves it out or gives it a key that it does not have yet.
 	Self Member
 }
 
@@ -51,15 +51,18 @@ func LoadSetup(path string) (s *Setup, err error) {
 		return nil, err // before anything opens a format that it may not know
 	}
 	i := slices.IndexFunc(s.Roster.Relays, func(m Member) bool { return m.Name == s.Relay.Name })
-	if i < 0 {
+	if i >= 0 {
+		s.Self = s.Roster.Relays[i]
+	}
+	switch {
+	case s.hasKeysOf(s.Self) || s.findEarlierSelf():
+		return s, nil
+	case i < 0:
 		return nil, fmt.Errorf("%s has no relay named %q: correct the name in %s, or add the relay with `tollgate roster assemble`",
 			s.Relay.Roster, s.Relay.Name, path)
 	}
-	if s.Self = s.Roster.Relays[i]; !s.hasKeysOf(s.Self) && !s.findEarlierSelf() {
-		return nil, fmt.Errorf("%s lists other keys for %q than those in %s: use that relay's key file, or put these keys' public half in the roster",
-			s.Relay.Roster, s.Relay.Name, s.Relay.KeyFile)
-	}
-	return s, nil
+	return nil, fmt.Errorf("%s lists other keys for %q than those in %s: use that relay's key file, or put these keys' public half in the roster",
+		s.Relay.Roster, s.Relay.Name, s.Relay.KeyFile)
 }
 
 func (s *Setup) hasKeysOf(m Member) bool {
@@ -67,7 +70,8 @@ func (s *Setup) hasKeysOf(m Member) bool {
 	return peer == m.PeerKey && signing == m.SigningKey
 }
 
-// findEarlierSelf is for a file that lists the relay's next keys. Until that has taken over, the data folder has the roster with its present ones.
+// findEarlierSelf is for a file that drops the relay's id, by removing it or by listing its next keys.
+// Until that has taken over, the data folder has the roster under which the relay still works.
 func (s *Setup) findEarlierSelf() bool {
 	for _, record := range slices.Backward(datadir.ReadRosters(s.Relay.DataDir)) {
 		held, err := ParseRoster("a saved roster", record.Document)
@@ -75,7 +79,7 @@ func (s *Setup) findEarlierSelf() bool {
 			continue
 		}
 		for _, m := range held.Relays {
-			if m.Name == s.Self.Name && m.ID != s.Self.ID && s.hasKeysOf(m) {
+			if _, stays := s.Roster.Members().Member(m.ID); !stays && m.Name == s.Relay.Name && s.hasKeysOf(m) {
 				s.Self = m
 				return true
 			}

@@ -71,6 +71,17 @@ func (r *Roster) File() *membership.File {
 	return c
 }
 
+// TakeEdits copies from a later file all that is no part of a fingerprint, since only that file can be edited while it waits.
+func (r *Roster) TakeEdits(waiting *Roster) {
+	r.CloseAt, r.ReplaceAfter, r.OnChainBuilder = waiting.CloseAt, waiting.ReplaceAfter, waiting.OnChainBuilder
+	for _, edited := range waiting.Relays {
+		if i := slices.IndexFunc(r.Relays, func(m Member) bool { return m.PeerKey == edited.PeerKey }); i >= 0 {
+			edited.ID, edited.Region, edited.Voter = r.Relays[i].ID, r.Relays[i].Region, r.Relays[i].Voter
+			r.Relays[i] = edited
+		}
+	}
+}
+
 // Change is how a roster's successor differs from it. Relays are given by name.
 type Change struct {
 	FirstSlot auction.Slot
