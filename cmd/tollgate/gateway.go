@@ -50,7 +50,7 @@ func (c *gatewayRunCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	logger := slog.New(logging.LimitRepeats(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
+	logger := slog.New(logging.LimitRepeats(serverLog(c.LogLevel).Handler()))
 	settings := gateway.Config{Relays: c.Relay, SendTo: c.SendTo, Logins: logins, PrivateBlobs: c.PrivateBlobs, Logger: logger}
 	if c.TCPListen != "" {
 		if settings.TCP, err = gateway.Listen(ctx, c.TCPListen); err != nil {

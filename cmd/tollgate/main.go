@@ -51,8 +51,11 @@ func main() {
 		kong.ShortUsageOnError(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
+	code := 0
 	if err := cli.Run(); err != nil {
-		fmt.Fprintln(os.Stderr, "tollgate:", err)
-		os.Exit(1)
+		fmt.Fprintln(stderr, "tollgate:", err)
+		code = 1
 	}
+	flushLog()
+	os.Exit(code)
 }

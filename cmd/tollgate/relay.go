@@ -24,7 +24,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	}
 	limitMemory()
 	cores.Claim(setup.RelaysOnMachine())
-	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel}))
+	log := serverLog(c.LogLevel)
 	for {
 		err = relay.Run(ctx, setup, version(), log)
 		if !errors.Is(err, relay.ErrRestart) {

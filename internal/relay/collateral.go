@@ -47,7 +47,7 @@ func (r *Relay) rerun(job collateral.Rerun) {
 
 func (r *Relay) forfeit(e collateral.Forfeit) {
 	bid, signed := e.Bid, ""
-	go r.log.Error("a bid that stood on collateral is invalid", "builder", bid.Rank.Builder.String(), "slot", bid.Key.Slot, "block", bid.Rank.BlockHash.String(), "verdict", e.Verdict)
+	r.log.Error("a bid that stood on collateral is invalid", "builder", bid.Rank.Builder.String(), "slot", bid.Key.Slot, "block", bid.Rank.BlockHash.String(), "verdict", e.Verdict)
 	if header, err := eth.ParseHeader(bid); err == nil {
 		signed = fmt.Sprintf("%#x", new(header.Trace()).Append(nil))
 	}

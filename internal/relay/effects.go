@@ -45,7 +45,7 @@ func (r *Relay) perform(effect host.Effect) {
 		r.rostersChanged(e.Epochs)
 		r.repairer.Follow(e.Repair)
 	case membership.Risen:
-		go r.log.Info("the level has risen", "to", e.To)
+		r.log.Info("the level has risen", "to", e.To)
 	case membership.Joined:
 		r.repairer.Joined()
 	case membership.Review:
@@ -103,7 +103,7 @@ func (r *Relay) perform(effect host.Effect) {
 		r.ingest.TopVacated(e.Key)
 	case delivery.Delivered:
 		go r.recordDelivery(e)
-		go r.log.Info("block published", "slot", e.Bid.Key.Slot, "block", e.Bid.Rank.BlockHash.String(), "wei", e.Bid.Rank.Value.String())
+		r.log.Info("block published", "slot", e.Bid.Key.Slot, "block", e.Bid.Rank.BlockHash.String(), "wei", e.Bid.Rank.Value.String())
 	case delivery.InvalidPayload:
 		go r.suspendBuilder(e.Bid.Rank.Builder, e.Bid.Key.Slot, e.Detail)
 	case window.Forget:
