@@ -63,18 +63,35 @@ type localAddr struct {
 	conn *conn
 }
 
-var sinks = sync.Pool{New: func() any { return new([sinkBytes]byte) }}
+var (
+	sinks      = sync.Pool{New: func() any { return new([sinkBytes]byte) }}
+	sinksInUse = make(chan struct{}, 16)
+)
+
+// takeSink returns a small buffer once the large ones are taken, since a body that stalls keeps its own.
+func takeSink() (sink []byte, release func()) {
+	select {
+	case sinksInUse <- struct{}{}:
+		large, _ := sinks.Get().(*[sinkBytes]byte)
+		return large[:], func() {
+			sinks.Put(large)
+			<-sinksInUse
+		}
+	default:
+		return make([]byte, 8<<10), func() {}
+	}
+}
 
 // drain skips the rest of a request's body, and reports whether it reached the end.
 func drain(r *http.Request) bool {
-	sink, _ := sinks.Get().(*[sinkBytes]byte)
-	defer sinks.Put(sink)
+	sink, release := takeSink()
+	defer release()
 	if local, ok := r.Context().Value(http.LocalAddrContextKey).(localAddr); ok {
 		local.conn.sink.Store(&sink[0])
 		defer local.conn.sink.Store(nil)
 	}
 	for left := 2 * wholebody.MaxJSONBytes; left > 0; {
-		n, err := r.Body.Read(sink[:])
+		n, err := r.Body.Read(sink)
 		if err != nil {
 			return errors.Is(err, io.EOF)
 		}
