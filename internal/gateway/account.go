@@ -27,7 +27,8 @@ type account struct {
 	earlyReads spareTime
 	// rootChecks hash the blocks that are called outbid, and have named no root.
 	rootChecks spareTime
-	inService  inService
+	inService  atomic.Pointer[inService]
+	sequences  sequences
 	// lastSequence is that of the last replaceable bid to be sent.
 	lastSequence atomic.Uint64
 	cache        *hydration.Cache
@@ -65,10 +66,19 @@ func (a *account) streams() []*stream {
 
 // await returns the best stream, and waits a little if none is open.
 func (a *account) await(ctx context.Context) (*stream, error) {
+	open, err := a.awaitStreams(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return open[0], nil
+}
+
+// awaitStreams returns at least one stream, or an error.
+func (a *account) awaitStreams(ctx context.Context) ([]*stream, error) {
 	const poll = 10 * time.Millisecond
 	for deadline := time.Now().Add(outageLimit); ; {
 		if open := a.streams(); len(open) > 0 {
-			return open[0], nil
+			return open, nil
 		}
 		if refusal := a.whyDown(); refusal.Code != auction.Unavailable || time.Now().After(deadline) || !wait.For(ctx, poll) {
 			return nil, refusal

@@ -20,7 +20,8 @@ var errStored = auction.Refuse(auction.Stored, "stored, and served until it is b
 var errNoAnswer = auction.Refuse(auction.Unavailable, "no relay answered the gateway in time")
 
 // cannotWin are the refusals that stand even if another relay has the bid: it is beaten or invalid, or they warn of that.
-var cannotWin = []auction.Code{auction.Outbid, auction.Replaced, auction.StaleSequence, auction.Malformed, auction.BadSignature, auction.BadPayload, auction.Unavailable}
+// That one relay knows of a later bid is not enough, since a stored bid is served until its replacement lands.
+var cannotWin = []auction.Code{auction.Outbid, auction.Malformed, auction.BadSignature, auction.BadPayload, auction.Unavailable}
 
 // flight is one bid's way to its answer.
 type flight struct {

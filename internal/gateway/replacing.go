@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -17,27 +18,43 @@ var errUnordered = auction.Refuse(auction.NoCancellations,
 type wish struct {
 	// notFirm is set if it expects that a later bid will replace this one. It is the refusal if that can be neither done nor waived.
 	notFirm error
-	// sequence is zero if the sender has given none, or one that is unreadable.
+	// numbered is set if the sender has given a sequence that can be read.
+	numbered   bool
 	sequence   uint64
 	unreadable error
 }
 
-// obey makes an offer replaceable if its sender expects that, unless the builder has consented to firm bids.
+// obstacle says why a bid cannot be sent as a replaceable one, or returns nil.
+func (w wish) obstacle(open []*stream) error {
+	switch {
+	case !slices.ContainsFunc(open, func(s *stream) bool { return s.Terms().Replacing }):
+		return w.notFirm
+	case w.unreadable != nil:
+		return w.unreadable
+	case !w.numbered:
+		return errUnordered
+	}
+	return nil
+}
+
+// obey makes an offer replaceable if its sender expects that, unless the builder is known to have consented to firm bids.
 func (g *Gateway) obey(ctx context.Context, o *offer, w wish) error {
-	if w.notFirm == nil {
+	if w.notFirm == nil || o.account.firmBids {
 		return nil
 	}
-	firm, err := g.consents(ctx, o.account)
-	switch {
-	case err != nil || firm:
-	case !slices.ContainsFunc(o.account.streams(), func(s *stream) bool { return s.Terms().Replacing }):
-		err = w.notFirm
-	case w.unreadable != nil:
-		err = w.unreadable
-	case w.sequence == 0:
-		err = errUnordered
-	default:
-		o.sequence = w.sequence
+	open, err := o.account.awaitStreams(ctx)
+	if err != nil {
+		return err
 	}
+	if obstacle := w.obstacle(open); obstacle != nil || slices.ContainsFunc(open, listsConsent) {
+		firm, unknown := g.consents(ctx, o.account, open)
+		if firm {
+			return nil
+		}
+		if obstacle != nil {
+			return cmp.Or(unknown, obstacle)
+		}
+	}
+	o.sequence, err = o.account.sequences.onStream(o.trace.Key(), w.sequence)
 	return err
 }

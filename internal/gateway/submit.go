@@ -77,7 +77,7 @@ func (b *bid) submit(r *http.Request) (err error) {
 	var w wish
 	if wholebody.ExpectsCancellations(r) {
 		w.notFirm = wholebody.ErrNoCancellations
-		w.sequence, w.unreadable = wholebody.Sequence(r)
+		w.sequence, w.numbered, w.unreadable = wholebody.Sequence(r)
 	}
 	if wholebody.IsDehydrated(r) {
 		return b.submitDehydrated(ctx, w)

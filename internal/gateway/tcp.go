@@ -197,7 +197,7 @@ func (s *tcpSession) forkOf(ctx context.Context, body []byte) (eth.Fork, error) 
 
 // submit takes every bid for a replaceable one, as other relays do over TCP. Its number counts as that in x-sequence does.
 func (s *tcpSession) submit(ctx context.Context, b *heldBid, header tcpbids.Header) error {
-	if err := s.gateway.obey(ctx, &b.offer, wish{notFirm: errTCPNotFirm, sequence: uint64(header.Sequence) + 1}); err != nil {
+	if err := s.gateway.obey(ctx, &b.offer, wish{notFirm: errTCPNotFirm, numbered: true, sequence: uint64(header.Sequence)}); err != nil {
 		return err
 	}
 	defer s.gateway.sendAhead(s.account, b.trace.Slot, b.newBlobs)

@@ -51,15 +51,15 @@ func ExpectsCancellations(r *http.Request) bool {
 // SequenceHeader orders a builder's replaceable bids.
 const SequenceHeader = "X-Sequence"
 
-// Sequence returns one more than a request's, which may be zero, or zero if it has none.
-func Sequence(r *http.Request) (uint64, error) {
+// Sequence returns a request's, which may be zero, and whether it has one.
+func Sequence(r *http.Request) (uint64, bool, error) {
 	text := r.Header.Get(SequenceHeader)
 	if text == "" {
-		return 0, nil
+		return 0, false, nil
 	}
 	sequence, err := strconv.ParseUint(text, 10, 64)
 	if err != nil || sequence >= auction.MaxSequence {
-		return 0, auction.Refuse(auction.Malformed, "%s must be a whole number below %d", SequenceHeader, auction.MaxSequence)
+		return 0, false, auction.Refuse(auction.Malformed, "%s must be a whole number below %d", SequenceHeader, auction.MaxSequence)
 	}
-	return sequence + 1, nil
+	return sequence, true, nil
 }

@@ -109,7 +109,7 @@ func (b *bidding) sendFrame(ctx context.Context, a *attempt, sent *dehydrator) e
 		if tcp := b.gatewayFor(a).tcp; a.offer.Sequence == 0 {
 			await = tcp.Send(a.offer.flags(), parts...)
 		} else {
-			await = tcp.SendNumbered(uint32(a.offer.Sequence-1), a.offer.flags(), parts...) //nolint:gosec // it counts one slot's bids
+			await = tcp.SendNumbered(uint32(a.offer.Sequence), a.offer.flags(), parts...) //nolint:gosec // it counts one slot's bids
 		}
 	}
 	if err := a.offer.encode(sent, send); err != nil {

@@ -37,7 +37,7 @@ func (b *bidding) upload(ctx context.Context, a *attempt, sent *dehydrator) erro
 	}
 	if sequence := a.offer.Sequence; sequence != 0 {
 		r.path += "?cancellations=1"
-		r.header.Set(wholebody.SequenceHeader, strconv.FormatUint(sequence-1, 10))
+		r.header.Set(wholebody.SequenceHeader, strconv.FormatUint(sequence, 10))
 	}
 	for _, part := range parts {
 		r.size += len(part)
