@@ -171,6 +171,7 @@ func TestANetworkIsRestoredFromBackupsThatWereMadeWhileItRan(t *testing.T) {
 	at := func(dir string) *shell { return &shell{t: t, dir: dir, temp: t.TempDir()} }
 	for _, relay := range n.Relays() {
 		require.Contains(t, at(filepath.Join(n.Dir, relay.Name)).run("backup --config relay.toml monday"), "is backed up in monday")
+		require.Equal(t, databasesIn(t, filepath.Join(n.Dir, relay.Name, "data")), databasesIn(t, filepath.Join(n.Dir, relay.Name, "monday")))
 	}
 	n.save(t)
 	n.restartAll(t, func(dir string) {
@@ -188,4 +189,18 @@ func TestANetworkIsRestoredFromBackupsThatWereMadeWhileItRan(t *testing.T) {
 	n.requireReadBack(t, s)
 	n.requireListed(t, s)
 	n.save(t) // the registrations are back too
+}
+
+// databasesIn finds them by their files, so that one that is added later counts too.
+func databasesIn(t *testing.T, dir string) map[string]bool {
+	found := map[string]bool{}
+	for _, depth := range []string{"*", "*/*", "*/*/*"} {
+		manifests, err := filepath.Glob(filepath.Join(dir, depth, "MANIFEST-*"))
+		require.NoError(t, err)
+		for _, manifest := range manifests {
+			found[filepath.Dir(manifest)[len(dir):]] = true
+		}
+	}
+	require.NotEmpty(t, found)
+	return found
 }

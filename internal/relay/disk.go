@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
+	"github.com/tollgate-relay/tollgate/internal/ops/backup"
 )
 
 const diskPoll = 250 * time.Millisecond
@@ -75,6 +76,7 @@ func (r *Relay) applyRetention(ctx context.Context) {
 	}
 	reach := r.timetable.NewReach(min(position.Head, r.network.SlotAt(r.wallClock())), r.now().Mono)
 	for range wait.Every(ctx, diskPoll) {
+		backup.Tidy(r.setup.Relay.DataDir)
 		now := r.now()
 		before := r.timetable.KeepFrom(reach.Follow(r.auctions.Newest(), now.Wall, now.Mono))
 		if r.archive.filler != nil {

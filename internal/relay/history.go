@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/archive"
+	"github.com/tollgate-relay/tollgate/internal/payload/store"
 )
 
 // archivePercent is the share of the link that uploads to the archive may take, between bursts of bids.
@@ -34,7 +35,7 @@ func (r *Relay) linkBits() int64 { return int64(r.setup.Relay.BulkMbit) * 1_000_
 
 // expiredBelow returns how far retention may have deleted bids. A new disk's own deletions lag behind that.
 func (r *Relay) expiredBelow() auction.Slot {
-	return max(r.store.ExpiredBelow(), r.timetable.KeepFrom(r.newestSlot()))
+	return max(r.store.ExpiredBelow(), auction.Slot(r.store.Bookmark(store.Missed)), r.timetable.KeepFrom(r.newestSlot()))
 }
 
 func (r *Relay) newestSlot() auction.Slot {

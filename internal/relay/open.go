@@ -73,6 +73,9 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	}
 	closers = append(closers, r.store.Close)
 
+	if err := patiently(func() error { return backup.Adopt(settings.DataDir) }); err != nil {
+		return closeAll, err
+	}
 	var epochs *membership.Epochs
 	var intact bool
 	if err := patiently(func() (err error) { epochs, intact, err = r.openEpochs(position); return err }); err != nil {

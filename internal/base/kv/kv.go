@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -112,10 +113,14 @@ func (d *DB) Write(work func(*pebble.DB) error) error {
 	})
 }
 
-// Snapshot makes a copy of the database in a folder, under the name of its own. It links the tables where it can.
-func (d *DB) Snapshot(dir string) error {
+// Snapshot makes a copy of the database that lies in dir as the database does in root. It links the tables where it can.
+func (d *DB) Snapshot(root, dir string) error {
+	place, err := filepath.Rel(root, d.config.Dir)
+	if err != nil || !filepath.IsLocal(place) {
+		return fmt.Errorf("the database in %s is outside %s", d.config.Dir, root)
+	}
 	return d.Write(func(db *pebble.DB) error {
-		return db.Checkpoint(d.files.PathJoin(dir, d.files.PathBase(d.config.Dir)), pebble.WithFlushedWAL())
+		return db.Checkpoint(d.files.PathJoin(dir, place), pebble.WithFlushedWAL())
 	})
 }
 
@@ -199,6 +204,9 @@ func (d *DB) checkFormat(db *pebble.DB) error {
 	}
 	return fmt.Errorf("the folder is in format %s, but this version of Tollgate reads format %s: upgrade, or remove the folder to refill it from peers", format, d.config.Format)
 }
+
+// Quiet is the log for a Pebble database that a command only reads.
+var Quiet pebble.Logger = pebbleLog{slog.New(slog.DiscardHandler)}
 
 // pebbleLog takes in Pebble's lines. Behind a fuse, only its broken invariants are fatal.
 type pebbleLog struct{ *slog.Logger }

@@ -18,31 +18,57 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/base/pace"
-	"github.com/tollgate-relay/tollgate/internal/payload/store"
 )
 
 // These are in the data folder.
 const (
 	snapshotDir = "backup.snapshot"
 	bidsDir     = "bids"
+	// heldDir has a link to each pack that is yet to be copied. It is beside the packs, which may have a disk of their own.
+	heldDir = bidsDir + "/backup.held"
 )
 
 // Snapshot is the relay's part. Each function is given the folder in which to put its databases.
-func Snapshot(dataDir string, bids, tables func(dir string) error) error {
+func Snapshot(dataDir string, bids func(dir string) error, tables func(root, dir string) error) error {
 	dir := filepath.Join(dataDir, snapshotDir)
 	if err := os.RemoveAll(dir); err != nil {
 		return err
 	}
 	// The ledger's rows are made from the index, which forgets that a bid needs one once it has one.
-	return errors.Join(bids(filepath.Join(dir, bidsDir)), tables(dir))
+	return errors.Join(bids(filepath.Join(dir, bidsDir)), tables(dataDir, dir))
 }
 
-// Tidy deletes the snapshot of a backup that was killed.
+// Tidy deletes what a backup that was killed has left, which would keep retention from freeing the disk.
 func Tidy(dataDir string) {
+	if !exists(filepath.Join(dataDir, snapshotDir)) && !exists(filepath.Join(dataDir, heldDir)) {
+		return
+	}
 	if held, err := lock(dataDir); err == nil {
 		defer held.Close()
-		_ = os.RemoveAll(filepath.Join(dataDir, snapshotDir)) // or the next backup does
+		_ = removeLeftovers(dataDir) // or the next backup does
 	}
+}
+
+func removeLeftovers(dataDir string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(dataDir, snapshotDir)), os.RemoveAll(filepath.Join(dataDir, heldDir)))
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// Adopt moves the decisions about builders from where a backup of v0.6.0 has them to where a relay reads them.
+func Adopt(dataDir string) error {
+	stray, parent := filepath.Join(dataDir, "decisions"), filepath.Join(dataDir, "builders")
+	home := filepath.Join(parent, "decisions")
+	if !exists(stray) || exists(home) {
+		return nil
+	}
+	if err := kv.MakeDir(vfs.Default, parent); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(stray, home), kv.SyncDir(vfs.Default, parent), kv.SyncDir(vfs.Default, dataDir))
 }
 
 func lock(dataDir string) (*os.File, error) {
@@ -61,7 +87,7 @@ type Job struct {
 	DataDir string
 	// To is a folder that does not exist yet. It does only once the backup is whole and synced.
 	To string
-	// Since, if set, is an earlier backup on the same file system. Its sealed packs are linked, and not copied again.
+	// Since, if set, is an earlier backup on the same file system. Its sound packs are linked, and not copied again.
 	Since string
 	Pace  pace.Pace
 	// Snapshot has the relay call this package's Snapshot.
@@ -90,18 +116,15 @@ func (j *Job) Run(ctx context.Context) (err error) {
 		return err
 	}
 	snapshot := filepath.Join(j.DataDir, snapshotDir)
-	defer func() { err = errors.Join(err, os.RemoveAll(snapshot), os.RemoveAll(j.partial)) }()
+	defer func() { err = errors.Join(err, removeLeftovers(j.DataDir), os.RemoveAll(j.partial)) }()
 
-	open, sealed := store.PackFolders(bidsDir)
 	for _, step := range []func() error{
 		func() error { return j.copy(ctx, source{root: j.DataDir, live: true}, ".") },
 		func() error { return j.copy(ctx, source{root: j.DataDir, live: true}, bidsDir) },
-		j.Snapshot,
+		// Retention may delete a pack just after the snapshot, and a bid may begin one just before it.
+		j.holdPacks, j.Snapshot, j.holdPacks,
 		func() error { return j.copy(ctx, source{root: snapshot, deep: true}, ".") },
-		func() error { return j.copy(ctx, source{root: j.DataDir, live: true}, open) },
-		func() error {
-			return j.copy(ctx, source{root: j.DataDir, live: true, deep: true, earlier: j.Since}, sealed)
-		},
+		func() error { return j.copyPacks(ctx, filepath.Join(snapshot, bidsDir)) },
 		func() error { return kv.SyncTree(vfs.Default, j.partial) },
 		func() error { return os.Rename(j.partial, to) },
 	} {
@@ -117,8 +140,6 @@ type source struct {
 	root string
 	// live is set if the relay may delete its files meanwhile, and deep if its folders are wanted too.
 	live, deep bool
-	// earlier, if set, is a root whose files are the same if they have the same name and size.
-	earlier string
 }
 
 func (j *Job) copy(ctx context.Context, from source, dir string) error {
@@ -130,7 +151,7 @@ func (j *Job) copy(ctx context.Context, from source, dir string) error {
 		name := filepath.Join(dir, entry.Name())
 		info, err := os.Stat(filepath.Join(from.root, name))
 		if err == nil && info.Mode().IsRegular() {
-			err = j.copyFile(ctx, from, name, info.Size())
+			err = j.copyFile(ctx, filepath.Join(from.root, name), filepath.Join(j.partial, name))
 		} else if err == nil && info.IsDir() && from.deep {
 			err = j.copy(ctx, from, name)
 		}
@@ -143,13 +164,8 @@ func (j *Job) copy(ctx context.Context, from source, dir string) error {
 	return nil
 }
 
-func (j *Job) copyFile(ctx context.Context, from source, name string, size int64) error {
-	to, earlier := filepath.Join(j.partial, name), filepath.Join(from.earlier, name)
-	if info, err := os.Stat(earlier); from.earlier != "" && err == nil && info.Size() == size && os.Link(earlier, to) == nil {
-		j.Linked += uint64(size) //nolint:gosec // a size
-		return nil
-	}
-	in, err := os.Open(filepath.Join(from.root, name))
+func (j *Job) copyFile(ctx context.Context, from, to string) error {
+	in, err := os.Open(from)
 	if err != nil {
 		return err
 	}

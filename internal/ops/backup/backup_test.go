@@ -26,7 +26,7 @@ func newJob(t *testing.T) (Job, *store.Store) {
 	t.Cleanup(func() { assert.NoError(t, disk.Close()) })
 	return Job{
 		DataDir: data, To: filepath.Join(t.TempDir(), "backup"), Pace: pace.New(1e9, nil),
-		Snapshot: func() error { return Snapshot(data, disk.Snapshot, func(string) error { return nil }) },
+		Snapshot: func() error { return Snapshot(data, disk.Snapshot, func(_, _ string) error { return nil }) },
 	}, disk
 }
 

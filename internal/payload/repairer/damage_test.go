@@ -272,3 +272,28 @@ func TestAWaiverEndsForARelayThatHasSpokenSince(t *testing.T) {
 		assert.Empty(t, c.relays[1].Waive(time.Since(given), gone))
 	})
 }
+
+func TestAStartScrubsTheOpenAuction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 0)
+		r, open := c.relays[0], storetest.NewBuilder(2).Block(lastClosed()+1)
+		for _, holder := range c.relays[:2] {
+			require.NoError(t, holder.disk.Put(open.Bid, open.Payload, noon))
+		}
+		c.restart(r, r.files)
+		time.Sleep(5 * time.Second)
+		folder := storetest.Dir + "/packs/0/"
+		names, err := r.files.List(folder)
+		require.NoError(t, err)
+		pack, err := r.files.OpenReadWrite(folder+names[0], vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = pack.WriteAt([]byte("damage"), 10)
+		require.NoError(t, errors.Join(err, pack.Close()))
+
+		c.restart(c.relays[0], r.files)
+		time.Sleep(5 * time.Second)
+		c.settle()
+		c.blocks = append(c.blocks, open)
+		c.requireTwoCopies()
+	})
+}

@@ -49,10 +49,7 @@ func (r *Repairer) scrub(ctx context.Context) (failed error) {
 		}
 		return ctx.Err() == nil
 	}
-	last, reached := r.config.Closed(), auction.Slot(disk.Bookmark(store.Scrubbed))
-	if disk.Unchecked() {
-		last = math.MaxUint64
-	}
+	last, reached := auction.Slot(math.MaxUint64), auction.Slot(disk.Bookmark(store.Scrubbed))
 	var resealed repair.Span
 	for done := 0; ; done++ {
 		if done == recentSlots && reached > 0 {

@@ -19,6 +19,10 @@ const (
 	Scrubbed Bookmark = 's'
 	// Archived is the slot up to which the archive has been filled.
 	Archived Bookmark = 'a'
+	// Missed is the slot before which bids had expired when this disk was last filled, so that repair brought it none.
+	Missed Bookmark = 'm'
+	// MissedAt is one more than the slot of the refill or change of roster that Missed is known for.
+	MissedAt Bookmark = 'n'
 
 	expired Bookmark = 'e'
 )

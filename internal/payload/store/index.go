@@ -128,17 +128,22 @@ func (s *Store) entry(key []byte) (e *entry, err error) {
 // entries returns those whose keys start with each prefix in turn.
 func (s *Store) entries(prefixes ...[]byte) (entries []*entry, err error) {
 	err = s.index.Read(func(db *pebble.DB) (err error) {
-		for _, prefix := range prefixes {
-			err = errors.Join(err, kv.Scan(db, prefix, afterPrefix(prefix), kv.Ascending, func(key, value []byte) error {
-				e, err := parseEntry(key[0], value)
-				if err == nil {
-					entries = append(entries, e)
-				}
-				return err
-			}))
-		}
+		entries, err = scanEntries(db, prefixes...)
 		return err
 	})
+	return entries, err
+}
+
+func scanEntries(db *pebble.DB, prefixes ...[]byte) (entries []*entry, err error) {
+	for _, prefix := range prefixes {
+		err = errors.Join(err, kv.Scan(db, prefix, afterPrefix(prefix), kv.Ascending, func(key, value []byte) error {
+			e, err := parseEntry(key[0], value)
+			if err == nil {
+				entries = append(entries, e)
+			}
+			return err
+		}))
+	}
 	return entries, err
 }
 

@@ -89,7 +89,7 @@ func Open(config Config) (*Ledger, error) {
 	l := &Ledger{
 		config: config, delivered: delivered, table: table{delivered.DB()},
 		asking: make(chan struct{}, maxAsking), answering: make(chan struct{}, 1),
-		budget: rate.NewLimiter(budgetPerSecond, budgetBurst), indexFrom: math.MaxUint64, firstSlot: config.Closed() + 3,
+		budget: rate.NewLimiter(budgetPerSecond, budgetBurst), indexFrom: math.MaxUint64, firstSlot: config.Closed() + openSlots,
 		unsaved: unsaved{records: map[string]bool{}}, served: served{best: map[auction.Hash]Row{}},
 	}
 	if err := l.adoptRows(); err != nil {

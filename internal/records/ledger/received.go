@@ -123,11 +123,20 @@ func (l *Ledger) indexBids(oldest, newest auction.Slot, enough int) (floor aucti
 
 func (l *Ledger) addRows(refs []auction.Ref) error {
 	var rows []Row
+	var gone []auction.Slot
 	for _, ref := range refs {
 		row, err := l.rowFromStore(ref)
-		if err == nil {
+		switch {
+		case err == nil:
 			rows = append(rows, row)
-		} else if !errors.Is(err, store.ErrNotFound) {
+		case errors.Is(err, store.ErrNotFound):
+			gone = append(gone, ref.Slot)
+		default:
+			return err
+		}
+	}
+	if len(gone) > 0 {
+		if err := l.disown(slices.Min(gone), slices.Max(gone)+1); err != nil {
 			return err
 		}
 	}
@@ -150,7 +159,7 @@ func (l *Ledger) rowFromStore(ref auction.Ref) (Row, error) {
 // prune removes some rows that are past their retention. Delivered blocks keep theirs.
 func (l *Ledger) prune() error {
 	keepsFrom := l.tracesFrom()
-	if err := l.reviewTenures(0); err != nil || keepsFrom == 0 {
+	if err := l.reviewTenures(0, 0); err != nil || keepsFrom == 0 {
 		return err
 	}
 	rows, err := l.table.find(Query{Kind: Received, Newest: keepsFrom - 1, Limit: sweepBids})

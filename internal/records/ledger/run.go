@@ -20,6 +20,7 @@ func (l *Ledger) Run(ctx context.Context) {
 	syncing.Go(func() { l.delivered.Run(ctx) })
 	syncing.Go(func() { l.keepSaving(ctx) })
 	syncing.Go(func() { l.watchNotices(ctx) })
+	syncing.Go(func() { l.watchMissed(ctx) })
 	var tended auction.Slot
 	var compared uint64
 	for range wait.Every(ctx, closePoll) {
@@ -40,6 +41,9 @@ func (l *Ledger) tend(ctx context.Context, closed auction.Slot) {
 	for !done && err == nil && ctx.Err() == nil {
 		l.config.AwaitLull(ctx)
 		done, err = l.indexSome(0, closed)
+	}
+	if done && err == nil {
+		err = l.reviewTenures(0, closed) // the last slot's bids may still be on their way to the disk
 	}
 	if err := errors.Join(err, l.sweepStore(closed), l.prune()); err != nil {
 		l.config.Logger.Warn("could not update the ledger", "error", err)

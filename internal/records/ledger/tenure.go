@@ -7,11 +7,18 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // A received bid's row may outlive the bid. Nothing repairs it then, so each voter remembers the slots whose rows it can
 // vouch for. A slot's bids were each on a quorum, so its rows are all found unless the voters that do not vouch are a quorum too.
+//
+// That holds of the quorum that first stored a bid, and of the one that had it as it expired. Repair may have moved
+// it in between, so the word of a first holder cannot be added to that of a last one.
+
+// openSlots is how far beyond the last closed slot the first one lies that has yet to go on sale.
+const openSlots = 3
 
 // maxTenures is years of wipes and changes of roster. Beyond it, the oldest slots count as expired.
 const maxTenures = 512
@@ -35,15 +42,47 @@ type tenures struct {
 	// Growing is set while the last tenure goes on. It began under the roster of slot From, on a disk that was whole from WholeFrom.
 	Growing         bool
 	From, WholeFrom auction.Slot
+	// Firsthand are the slots of which this voter has a row for each bid that it stored during the auction. No later loss of bids changes that.
+	// Their Voters are not marked as such, which tells them from those of List in a reply.
+	Firsthand []tenure
+	// RowsFrom is the slot since which each bid that retention has deleted has a row. It is nil until the first review.
+	RowsFrom *auction.Slot
+	// Uncut is set until the first tenure begins, on a disk that was filled before it had any retention.
+	Uncut bool
 }
 
 func (t *tenures) clip(first, end auction.Slot) {
-	for i := range t.List {
-		t.List[i].First, t.List[i].End = max(t.List[i].First, first), min(t.List[i].End, end)
+	t.Growing = t.Growing && len(clipped(t.List[len(t.List)-1:], first, end)) > 0
+	t.List = clipped(t.List, first, end)
+}
+
+func clipped(list []tenure, first, end auction.Slot) (left []tenure) {
+	for _, t := range list {
+		if t.First, t.End = max(t.First, first), min(t.End, end); t.First < t.End {
+			left = append(left, t)
+		}
 	}
-	isEmpty := func(t tenure) bool { return t.First >= t.End }
-	t.Growing = t.Growing && !isEmpty(t.List[len(t.List)-1])
-	t.List = slices.DeleteFunc(t.List, isEmpty)
+	return left
+}
+
+func appended(list []tenure, next tenure) []tenure {
+	return append(list[max(len(list)+1-maxTenures, 0):], next)
+}
+
+func (t *tenures) addFirsthand(next tenure) {
+	if last := len(t.Firsthand) - 1; last >= 0 && next.First <= t.Firsthand[last].End && slices.Equal(t.Firsthand[last].Voters, next.Voters) {
+		t.Firsthand[last].End = max(t.Firsthand[last].End, next.End)
+	} else if next.First < next.End {
+		t.Firsthand = appended(t.Firsthand, next)
+	}
+}
+
+func marked(voters []roster.Member, voter bool) []roster.Member {
+	voters = slices.Clone(voters)
+	for i := range voters {
+		voters[i].Voter = voter
+	}
+	return voters
 }
 
 func (l *Ledger) readTenures() (t tenures, stored []byte, err error) {
@@ -63,36 +102,67 @@ func (l *Ledger) Retire(before auction.Slot) {
 		done, err = l.indexSome(0, before-1)
 	}
 	if err == nil {
-		err = l.reviewTenures(before)
+		err = l.reviewTenures(before, before)
 	}
 	if err != nil {
 		l.config.Logger.Warn("some expiring bids leave no trace here", "before_slot", before, "error", err)
 	}
 }
 
-// reviewTenures brings the tenures up to date. The bids before a slot all have rows.
-func (l *Ledger) reviewTenures(retired auction.Slot) error {
+// reviewTenures brings the tenures up to date. The bids before listed all have rows, and those before retired are about to be deleted.
+func (l *Ledger) reviewTenures(retired, listed auction.Slot) error {
+	return l.changeTenures(func(t *tenures) {
+		disk, view, closed := l.config.Store, l.delivered.View(), l.config.Closed()
+		wholeFrom, expired := disk.WholeFrom(), disk.ExpiredBelow()
+		refilling := wholeFrom == repair.Refilling || l.config.Refilling != nil && l.config.Refilling()
+		if refilling || wholeFrom != t.WholeFrom || expired > t.Retired {
+			t.clip(0, t.Retired)
+			t.Growing, t.Uncut = false, false
+		}
+		if t.RowsFrom == nil || expired > t.Retired {
+			t.RowsFrom, t.Uncut = &expired, expired == 0 && !refilling && wholeFrom+openSlots < l.firstSlot
+		}
+		if l.config.TraceSlots > 0 && !refilling && view.Roster.Votes(l.config.Self) && l.hasAllBids() {
+			voters := votersOf(view.Roster)
+			if !t.Growing || t.From != view.From {
+				// Repair has not restored what may have expired by now.
+				first := max(l.config.KeepFrom(closed+openSlots-1), expired)
+				if t.Uncut && view.From+openSlots < l.firstSlot {
+					first = *t.RowsFrom
+				}
+				t.List = appended(t.List, tenure{First: first, Voters: voters})
+			}
+			last := &t.List[len(t.List)-1]
+			last.First, last.End = max(last.First, l.missedBelow()), closed+1
+			t.Growing, t.From, t.Uncut = true, view.From, false
+			if l.delivered.IsSure() {
+				t.addFirsthand(tenure{max(wholeFrom+openSlots, view.From, *t.RowsFrom), listed, marked(voters, false)})
+			}
+		}
+		t.WholeFrom, t.Retired, t.RowsFrom = wholeFrom, max(t.Retired, retired, expired), new(max(*t.RowsFrom, l.tracesFrom()))
+		t.clip(l.tracesFrom(), lastSlot)
+		t.Firsthand = clipped(t.Firsthand, l.tracesFrom(), lastSlot)
+	})
+}
+
+// disown gives up some slots, of which a bid has gone before it had a row.
+func (l *Ledger) disown(first, end auction.Slot) error {
+	return l.changeTenures(func(t *tenures) {
+		t.Firsthand = append(clipped(t.Firsthand, 0, first), clipped(t.Firsthand, end, lastSlot)...)
+		if t.RowsFrom != nil {
+			*t.RowsFrom = max(*t.RowsFrom, end)
+		}
+	})
+}
+
+func (l *Ledger) changeTenures(change func(*tenures)) error {
 	l.reviewing.Lock()
 	defer l.reviewing.Unlock()
 	t, stored, err := l.readTenures()
 	if err != nil || stored == nil && l.config.TraceSlots == 0 {
 		return err
 	}
-	disk, view, closed := l.config.Store, l.delivered.View(), l.config.Closed()
-	refilling := l.config.Refilling != nil && l.config.Refilling()
-	if refilling || disk.WholeFrom() != t.WholeFrom || disk.ExpiredBelow() > t.Retired {
-		t.clip(0, t.Retired)
-		t.Growing = false
-	}
-	if l.config.TraceSlots > 0 && !refilling && view.Roster.Votes(l.config.Self) && l.hasAllBids() {
-		if !t.Growing || t.From != view.From {
-			// Repair has not restored what may have expired by now. An auction opens up to two slots after the last has closed.
-			t.List = append(t.List[max(len(t.List)+1-maxTenures, 0):], tenure{First: max(l.config.KeepFrom(closed+2), disk.ExpiredBelow()), Voters: votersOf(view.Roster)})
-		}
-		t.List[len(t.List)-1].End, t.Growing, t.From = closed+1, true, view.From
-	}
-	t.WholeFrom, t.Retired = disk.WholeFrom(), max(t.Retired, retired, disk.ExpiredBelow())
-	t.clip(l.tracesFrom(), lastSlot)
+	change(&t)
 	next, err := json.Marshal(t)
 	if err != nil || bytes.Equal(next, stored) {
 		return err
@@ -122,13 +192,13 @@ type expiry struct {
 
 // expiryFor must follow the reading of the rows, which may be removed at any time.
 func (l *Ledger) expiryFor(q Query) (expiry, error) {
-	below := l.config.Store.ExpiredBelow()
+	below := max(l.config.Store.ExpiredBelow(), l.missedBelow())
 	if q.Kind != Received || q.Oldest >= below {
 		return expiry{}, nil
 	}
 	t, _, err := l.readTenures()
 	t.clip(q.Oldest, min(t.Retired, min(q.Newest, below)+1))
-	return expiry{below, t.List}, err
+	return expiry{below, append(t.List, clipped(t.Firsthand, q.Oldest, min(q.Newest, below)+1)...)}, err
 }
 
 var errExpired = auction.Refuse(auction.Expired, "this slot is past the retention period, and its bids can no longer all be listed")
@@ -156,24 +226,31 @@ func (c *coverage) judge(slot auction.Slot, rosters []*roster.Roster) error {
 		for _, t := range h.Expiry.Tenures {
 			if !t.has(slot) {
 				continue
-			} else if members, err := roster.New(t.Voters); err == nil && !slices.ContainsFunc(rosters, members.SameQuorums) {
+			} else if members, err := roster.New(marked(t.Voters, true)); err == nil && !slices.ContainsFunc(rosters, members.SameQuorums) {
 				rosters = append(rosters, members)
 			}
 		}
 	}
 	for _, members := range rosters {
 		voters, inForce := votersOf(members), slices.ContainsFunc(c.rosters(), members.SameQuorums)
-		vouches := func(id roster.RelayID) bool {
+		claims := func(voters []roster.Member) func(roster.RelayID) bool {
+			return func(id roster.RelayID) bool {
+				return slices.ContainsFunc(c.heard[id].Expiry.Tenures, func(t tenure) bool { return t.has(slot) && slices.Equal(t.Voters, voters) })
+			}
+		}
+		storedFirst, retired := claims(marked(voters, false)), claims(voters)
+		heldLast := func(id roster.RelayID) bool {
 			h, heard := c.heard[id]
-			return heard && inForce && slot >= h.Expiry.Below && !h.Partial ||
-				slices.ContainsFunc(h.Expiry.Tenures, func(t tenure) bool { return t.has(slot) && slices.Equal(t.Voters, voters) })
+			return heard && inForce && slot >= h.Expiry.Below && !h.Partial || retired(id)
 		}
-		mayYet := func(id roster.RelayID) bool {
-			return vouches(id) || slices.Contains(c.voters(), id) && slot >= c.heard[id].Expiry.Below
+		mayYet := func(vouches func(roster.RelayID) bool) bool {
+			return members.KeepsACopy(func(id roster.RelayID) bool {
+				return vouches(id) || slices.Contains(c.voters(), id) && slot >= c.heard[id].Expiry.Below
+			})
 		}
-		if verdict == nil || members.KeepsACopy(vouches) {
+		if verdict == nil || members.KeepsACopy(heldLast) || members.KeepsACopy(storedFirst) {
 			return nil
-		} else if members.KeepsACopy(mayYet) {
+		} else if mayYet(heldLast) || mayYet(storedFirst) {
 			verdict = errIncomplete
 		}
 	}

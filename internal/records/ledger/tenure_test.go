@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // aging keeps bids for 100 slots.
@@ -74,8 +75,7 @@ func TestTracesOutliveTheirBidsForTheirOwnPeriod(t *testing.T) {
 func TestTracesThatWipesHaveThinnedAreNeverListedAsWhole(t *testing.T) {
 	n := newAging(t, 500)
 	n.reach(1051)
-	n.start(0, t.TempDir())
-	n.relays[0].delivered.Refill(t.Context())
+	n.wipe(0, 1051)
 	n.reach(1052)
 	require.Equal(t, []int64{30, 20, 10}, n.find(Received, inSlot(950)))
 
@@ -84,8 +84,7 @@ func TestTracesThatWipesHaveThinnedAreNeverListedAsWhole(t *testing.T) {
 	n.requireRefused(auction.Unavailable, byBuilder(0))
 
 	n.links.Ports[1].Down.Store(false)
-	n.start(1, t.TempDir())
-	n.relays[1].delivered.Refill(t.Context())
+	n.wipe(1, 1052)
 	n.reach(1053)
 	n.requireRefused(auction.Expired, inSlot(950))
 }
@@ -97,4 +96,57 @@ func TestBidsThatAreDeletedWithoutRowsEndATenure(t *testing.T) {
 	}
 	n.reach(1052)
 	n.requireRefused(auction.Expired, inSlot(950))
+}
+
+// wipe gives a voter an empty disk, whose refill ends at a slot.
+func (n aging) wipe(id roster.RelayID, closed auction.Slot) {
+	n.start(id, n.t.TempDir())
+	n.relays[id].delivered.Refill(n.t.Context())
+	require.NoError(n, n.relays[id].config.Store.SetWholeFrom(closed))
+}
+
+func TestTracesThatAreTakenUpLateCoverEveryBidThatWasKept(t *testing.T) {
+	for _, refilledAt := range []auction.Slot{0, 960} {
+		n := aging{newNetwork(t), t, 500}
+		n.bid(950, 0, 10, 0, 1)
+		for _, r := range n.relays {
+			require.NoError(t, r.config.Store.SetWholeFrom(refilledAt))
+		}
+		n.reach(1200)
+		require.Equal(t, []int64{10}, n.find(Received, inSlot(950)))
+	}
+}
+
+// loseBids has voters write their rows, and then lose slot 950's bids, as a full disk or an old backup does.
+func (n aging) loseBids(voters ...roster.RelayID) {
+	for _, id := range voters {
+		r := n.relays[id]
+		r.tend(n.t.Context(), closedSlot)
+		require.NoError(n, r.config.Store.Abandon(951))
+		require.NoError(n, r.config.Store.SetWholeFrom(1060))
+	}
+}
+
+func TestRowsCountThoughTheirBidsWereLostAfterwards(t *testing.T) {
+	n := newAging(t, 500)
+	n.loseBids(0, 1)
+	n.reach(1061)
+	require.Equal(t, []int64{30, 20, 10}, n.find(Received, inSlot(950)))
+	n.reach(1551)
+	n.requireRefused(auction.Expired, inSlot(950))
+}
+
+// Relay 1's refill may have put its bid on relay 0, after the backup that relay 0 was restored from.
+func TestAFirstHolderAndALastOneMakeNoQuorum(t *testing.T) {
+	n := newAging(t, 500)
+	n.loseBids(0)
+	n.wipe(1, 1010)
+	n.reach(1010)
+	n.reach(1061)
+	require.Equal(t, []int64{30, 20, 10}, n.find(Received, inSlot(950)))
+	n.links.Ports[2].Down.Store(true)
+	n.requireRefused(auction.Unavailable, inSlot(950))
+
+	_, err := roster.New(marked(votersOf(n.links.Roster), false))
+	require.Error(t, err, "v0.6.0 must pass over a firsthand tenure")
 }
