@@ -1,6 +1,8 @@
 // Package netclock estimates network time, the median of the voters' wall
 // clocks, so that one relay's wrong clock does not make it disagree with the rest.
-// No promise of safety rests on it.
+//
+// An exchange does not show how its round trip was split, so it gives only a range for the peer's clock.
+// A relay leaves its own wall clock only when the ranges speak against it. So no link can move a right clock among right clocks.
 package netclock
 
 import (
@@ -33,6 +35,11 @@ type sample struct {
 	// heardAt is the latest exchange, kept or not.
 	heardAt time.Duration
 }
+
+// margin is how far the peer's clock may be from offset: all of the exchange may have been spent on one leg.
+func (s sample) margin() time.Duration { return s.roundTrip/2 + trustWithin }
+
+func (s sample) allows(offset time.Duration) bool { return (offset - s.offset).Abs() <= s.margin() }
 
 // Skew is how far a peer's wall clock is ahead of network time.
 type Skew struct {
@@ -134,7 +141,14 @@ func (c *Clock) estimate(own time.Duration) time.Duration {
 		return own
 	}
 	if !c.voter {
-		return c.bestSource().offset
+		if source := c.bestSource(); !source.allows(own) {
+			return source.offset
+		}
+		return own
+	}
+	if c.bearsOut(own) {
+		c.settled, c.expected = true, &own
+		return own
 	}
 	offsets := make([]time.Duration, 0, len(c.samples)+1)
 	for _, s := range c.samples {
@@ -153,6 +167,25 @@ func (c *Clock) estimate(own time.Duration) time.Duration {
 	}
 	c.expected = &median
 	return median
+}
+
+// bearsOut reports whether most voters' clocks may read the same as this one, and no other reading fits more of them.
+func (c *Clock) bearsOut(own time.Duration) bool {
+	all := append(slices.Clip(c.samples), sample{offset: own})
+	support := func(offset time.Duration) (count int) {
+		for _, s := range all {
+			if s.allows(offset) {
+				count++
+			}
+		}
+		return count
+	}
+	forOwn := support(own)
+	// Support peaks where some range begins.
+	return 2*forOwn > len(all) && !slices.ContainsFunc(all, func(s sample) bool {
+		rival := s.offset - s.margin()
+		return (rival-own).Abs() > trustWithin && support(rival) > forOwn
+	})
 }
 
 // bestSource picks among a follower's samples. They are medians already, so the most exact

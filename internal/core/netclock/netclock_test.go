@@ -148,3 +148,32 @@ func TestTwoVotersThatStartApartComeToOneTime(t *testing.T) {
 	out := pair([2]*Clock{New(true), New(true)}, [2]time.Duration{0, -time.Second}, now)
 	assert.Equal(t, out[0], out[1])
 }
+
+// exchange has a clock sample a peer whose clock is so far ahead, over legs of these lengths.
+func exchange(c *Clock, peer roster.RelayID, ahead, out, back time.Duration) {
+	c.Sample(peer, now-back+ahead, now-back-out, now)
+}
+
+func TestNoLinkMovesARightClock(t *testing.T) {
+	for _, legs := range [][2]time.Duration{{10 * ms, 150 * ms}, {150 * ms, 10 * ms}, {0, 480 * ms}} {
+		for _, voter := range []bool{true, false} {
+			c := New(voter)
+			for peer := range roster.RelayID(4) {
+				exchange(c, peer, 0, legs[0], legs[1])
+				assert.Equal(t, now, c.Now(now, now), "legs of %v to %d peers", legs, peer+1)
+			}
+			exchange(c, 4, time.Second, legs[0], legs[1])
+			assert.Equal(t, now, c.Now(now, now), "legs of %v, and one wrong peer", legs)
+		}
+	}
+}
+
+func TestNearPeersCorrectAClockThatFarOnesAllow(t *testing.T) {
+	c := New(true)
+	for peer := range roster.RelayID(6) {
+		exchange(c, peer, 0, 90*ms, 90*ms)
+	}
+	exchange(c, 6, 0, ms, ms)
+	exchange(c, 7, 0, ms, ms)
+	assert.Equal(t, now, c.Now(now, now+60*ms))
+}
