@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/coder/websocket"
@@ -129,6 +130,15 @@ func (s sight) isNewsAfter(before sight) bool { return s.bid != before.bid || s.
 
 func (s sight) mayPass() bool { return s.code == auction.Unavailable }
 
+// endsSale reports whether the proposer has nothing left to sign. A winner that is refused may be
+// followed by another until the last moment, and a look that is too late shows only that the relay was slow.
+func (s sight) endsSale() bool {
+	if slices.Contains([]auction.Code{auction.AbandonedParent, auction.UnknownParent, auction.PastSlot, auction.WrongProposer}, s.code) {
+		return true
+	}
+	return s.isLast && s.err != nil && !s.mayPass() && s.code != auction.TooLate
+}
+
 // look names a date only for the last moment, since relays must agree on a date's winner, which can take time.
 func (s *bidStream) look(ctx context.Context, isLast bool) sight {
 	var asOf time.Time
@@ -172,7 +182,7 @@ func (s *bidStream) pause(ctx context.Context) bool { return wait.For(ctx, min(s
 func (s *bidStream) run(ctx context.Context, socket *websocket.Conn, seen sight) (websocket.StatusCode, auction.Code) {
 	for ; s.send(ctx, socket, seen.bid) == nil; seen = s.lookAgain(ctx, &seen) {
 		switch {
-		case seen.err != nil && !seen.mayPass():
+		case seen.endsSale():
 			return websocket.StatusPolicyViolation, seen.code
 		case seen.err == nil && seen.isLast && seen.bid == nil && s.sent != nil:
 			return websocket.StatusTryAgainLater, auction.Replaced // no message takes a bid back

@@ -102,6 +102,7 @@ func TestABidStreamSendsEachWinnerUpToOneMoment(t *testing.T) {
 		err  error
 	}
 	one, two, three, cutOff := gloasBid(t, 1), gloasBid(t, 2), gloasBid(t, 3), auction.Refuse(auction.Unavailable, "cut off")
+	blocked, late := auction.Refuse(auction.BuilderNotAllowed, "blocked"), auction.Refuse(auction.TooLate, "held up")
 	rising := []change{{-2000, one, nil}, {-100, two, nil}, {-99, three, nil}}
 	for name, c := range map[string]struct {
 		arrives int
@@ -116,6 +117,9 @@ func TestABidStreamSendsEachWinnerUpToOneMoment(t *testing.T) {
 		"a cut that heals":   {-1000, []change{rising[0], {-800, nil, cutOff}, {-300, two, nil}}, []string{"1 at -1000", "2 at -300", "close 1000 at -100"}},
 		"a cut at the start": {-1000, []change{{-2000, nil, cutOff}, {-300, two, nil}}, []string{"2 at -300", "close 1000 at -100"}},
 		"a cut that lasts":   {-1000, []change{rising[0], {-800, nil, cutOff}}, []string{"1 at -1000", "close 1013unavailable at -100"}},
+		"a blocked leader":   {-1000, []change{{-2000, two, nil}, {-800, nil, blocked}, {-700, one, nil}}, []string{"2 at -1000", "1 at -700", "close 1000 at -100"}},
+		"a blocked winner":   {-1000, []change{rising[0], {-800, nil, blocked}}, []string{"1 at -1000", "close 1008builder_not_allowed at -100"}},
+		"a late last look":   {-1000, []change{rising[0], {-100, nil, late}}, []string{"1 at -1000", "close 1013unavailable at -100"}},
 		"a parent that goes": {-1000, []change{rising[0], {-800, nil, auction.ParentGone}}, []string{"1 at -1000", "close 1008abandoned_parent at -800"}},
 	} {
 		inSlot(t, c.arrives, func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
+	"github.com/tollgate-relay/tollgate/internal/core/netclock"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
@@ -37,8 +38,8 @@ type timing struct {
 func (a *API) timingOf(r *http.Request, slot auction.Slot, auth eth.RequestAuth) timing {
 	network, now := a.backend.Network(), a.backend.Now()
 	t := timing{sent: sentAt(r)}
-	// A caller whose clock is well ahead has no more time for that. A date that binds is kept, so that relays choose one moment.
-	if t.began = cmp.Or(t.sent, now); t.began.Sub(now) > headers.MaxAhead {
+	// A caller whose clock is well ahead has no more time for that. A date that may be right is kept, so that relays choose one moment.
+	if t.began = cmp.Or(t.sent, now); t.began.Sub(now) > headers.MaxAhead+netclock.MaxDoubt {
 		t.began = now
 	}
 	switch t.timeout, t.hasTimeout = milliseconds(r.Header.Get("X-Timeout-Ms")); {

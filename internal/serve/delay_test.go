@@ -33,6 +33,7 @@ func TestAHeaderIsHeldUntilOneMomentWithinTheCallersTime(t *testing.T) {
 		"no stated timeout":        {"2000", "", 0, 10, 750, 740},
 		"a clock that is ahead":    {"2000", "950", 900, 10, 760, 750},
 		"a clock just ahead":       {"2000", "950", 40, 0, 790, 790},
+		"a relay that is behind":   {"2000", "950", 70, 0, 820, 820},
 		"past the last call":       {"9000", "9000", 1000, 1010, 1800, 790},
 		"a slot far ahead":         {"800", "999999", -60000, -60000, -57200, 2800},
 	} {
