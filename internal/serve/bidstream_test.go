@@ -20,6 +20,7 @@ import (
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
@@ -155,6 +156,18 @@ func TestABidStreamIsRefusedBeforeItOpens(t *testing.T) {
 		r = newGloasRelay(func(int) (*eth.SignedBuilderBid, error) { return nil, auction.Refuse(auction.Unavailable, "cut off") })
 		r.answer(t, handshake(gloasSlot, auth, -11_000, 500)).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
 		require.WithinDuration(t, intoSlot(-10_600), time.Now(), 0)
+	})
+}
+
+func TestAStreamThatComesJustBeforeItsAuctionIsHeld(t *testing.T) {
+	inSlot(t, -1000, func(t *testing.T) {
+		unannounced, auth := ethtest.Attributes(gloas, gloasSlot.Slot, gloasSlot.ParentHash, 1), ethtest.RequestAuth(gloas, gloasSlot.Slot, 1, "relay.test")
+		newGloasRelay(noBid).answer(t, handshake(unannounced, auth, -1000, 1000)).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
+		var breach error
+		if time.Now().Before(intoSlot(-100)) {
+			breach = errors.New("the handshake was refused while its auction could still open")
+		}
+		knownbug.Expect(t, "E5", breach)
 	})
 }
 

@@ -2,6 +2,8 @@ package beacon
 
 import (
 	"context"
+	"encoding/json"
+	"net/http"
 	"slices"
 	"time"
 
@@ -25,16 +27,26 @@ type forkChoiceNode struct {
 	Status   string      `json:"payload_status"`
 	Validity string      `json:"validity"`
 	Weight   uint64      `json:"weight,string"`
-	// Timely and Available count the payload committee's votes.
+	committeeVotes
+	// Extra has a form of each client's own.
+	Extra json.RawMessage `json:"extra_data"`
+}
+
+type committeeVotes struct {
 	Timely    uint64 `json:"payload_availability_yes_count,string"`
 	Available uint64 `json:"payload_data_availability_yes_count,string"`
 }
 
+// forkChoice is a node's answer. The standard wraps it in Data, and Prysm does not.
 type forkChoice struct {
+	Data  *forkChoice      `json:"data"`
 	Nodes []forkChoiceNode `json:"fork_choice_nodes"`
 }
 
 func (t forkChoice) find(root auction.Hash, status string) forkChoiceNode {
+	if t.Data != nil {
+		t = *t.Data
+	}
 	if i := slices.IndexFunc(t.Nodes, func(n forkChoiceNode) bool { return auction.Hash(n.Root) == root && n.Status == status }); i >= 0 {
 		return t.Nodes[i]
 	}
@@ -45,7 +57,11 @@ func (t forkChoice) find(root auction.Hash, status string) forkChoiceNode {
 // the committee has not voted against it. Its vote in favour leaves no room for a client's own policy, or for later votes.
 func (t forkChoice) keepsPayload(root auction.Hash) bool {
 	full := t.find(root, "full")
-	return full.Validity == "valid" && min(full.Timely, full.Available) > payloadCommittee/2 && full.Weight >= t.find(root, "empty").Weight
+	votes := full.committeeVotes
+	if votes == (committeeVotes{}) && json.Unmarshal(t.find(root, "pending").Extra, &votes) != nil { // where Prysm has them
+		return false
+	}
+	return full.Validity == "valid" && min(votes.Timely, votes.Available) > payloadCommittee/2 && full.Weight >= t.find(root, "empty").Weight
 }
 
 // confirmPayloads asks about the payloads that the node may have left out unheard, until their slots have ended.
@@ -58,7 +74,7 @@ func (f *follower) confirmPayloads(ctx context.Context) (retryIn time.Duration) 
 	}
 	var tree forkChoice
 	asked := time.Now()
-	err := f.feed.node.get(ctx, forkChoicePath, &tree)
+	err := f.feed.node.call(ctx, http.MethodGet, forkChoicePath, nil, &tree)
 	if err != nil {
 		f.logger.Debug("a beacon node does not show its fork choice", "node", f.feed.node.name, "error", err)
 	}

@@ -36,3 +36,18 @@ func TestOnlyAnExecutedPayloadWithItsCommitteesVotesIsKept(t *testing.T) {
 		require.False(t, keeps(strings.ReplaceAll(kept, edit[0], edit[1])), name)
 	}
 }
+
+func TestAForkChoiceIsReadInPrysmsFormToo(t *testing.T) {
+	root := auction.Hash{1}
+	bare := fmt.Sprintf(`{"fork_choice_nodes": [
+		{"block_root": "%[1]v", "payload_status": "pending", "validity": "valid", "weight": "64",
+			"extra_data": {"payload_availability_yes_count": "257", "payload_data_availability_yes_count": "258"}},
+		{"block_root": "%[1]v", "payload_status": "full", "validity": "valid", "weight": "0", "extra_data": "a client's own"}]}`, root)
+	for text, want := range map[string]bool{
+		bare: true, `{"data": ` + bare + `}`: true, strings.ReplaceAll(bare, "257", "256"): false, strings.ReplaceAll(bare, "258", "256"): false,
+	} {
+		var tree forkChoice
+		require.NoError(t, json.Unmarshal([]byte(text), &tree))
+		require.Equal(t, want, tree.keepsPayload(root), text)
+	}
+}
