@@ -166,3 +166,19 @@ func TestAProposerThatWantsSimulationIsServedNoBidOnCollateral(t *testing.T) {
 		}
 	}
 }
+
+func TestTermsThatComeForAnothersSlotChangeNothing(t *testing.T) {
+	n := startRegistered(t, "chain.fork=gloas")
+	operator := &shell{t: t, dir: filepath.Join(n.Dir, "us-east-1"), temp: t.TempDir()}
+	operator.write("list.txt", fmt.Sprintln(ethtest.ValidatorKeys(validators)))
+	token, err := operator.command("terms", "--config", "relay.toml", "issue", "list.txt").Output()
+	require.NoError(t, err)
+
+	other := *n.Plan.Slot(n.nextAuction().Number + 2).Final().Attributes
+	other.ProposerIndex = (other.ProposerIndex + 1) % validators
+	other.Proposer = ethtest.Validator(int(other.ProposerIndex)).Public()
+	body := ethtest.Encode(&builderapi.BuilderPreferencesRequest{Preferences: &builderapi.BuilderPreferences{}, Auth: n.auth(&other, ethtest.URL)}, true)
+	path := "/eth/v1/builder/builder_preferences/" + other.Proposer.String() + "?disable_optimistic=true&token=" + strings.TrimSpace(string(token))
+	n.persist(t, euWest, path, sszType, body).requireRefusal(t, auction.WrongProposer)
+	require.Contains(t, string(n.persist(t, tokyo, builderapi.ReadTermsPath+"?pubkey="+other.Proposer.String(), jsonType, nil).body), `"disable_optimistic":false`)
+}

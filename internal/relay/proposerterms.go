@@ -6,6 +6,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
@@ -61,7 +62,15 @@ func (r *Relay) setTerms(ctx context.Context, request *serve.TermsRequest) error
 		return err
 	}
 	request.Terms.Builders = append(request.Terms.Builders, named...)
-	return r.preferences.SetTerms(ctx, request.Request, r.networkTime())
+	return r.preferences.SetTerms(ctx, request.Request, r.confirmedTime())
+}
+
+// confirmedTime is network time, or zero if that may be only this relay's own clock.
+func (r *Relay) confirmedTime() time.Time {
+	if r.Ready() != nil {
+		return time.Time{}
+	}
+	return r.networkTime()
 }
 
 // buildersNamed returns the keys that are listed under some names.
@@ -89,6 +98,9 @@ func (r *Relay) buildersNamed(names []string) (keys []auction.PublicKey, _ error
 
 // SetTermsFor implements serve.Backend.
 func (r *Relay) SetTermsFor(ctx context.Context, slot auction.Slot, request serve.TermsRequest) error {
+	if err := r.checkProposer(slot, request.Validators[0]); err != nil {
+		return err
+	}
 	if err := r.setTerms(ctx, &request); err != nil || slot > r.beacon.SlotNow()+termsLead {
 		return err
 	}
@@ -111,5 +123,5 @@ func (r *Relay) SetSignedTerms(ctx context.Context, signed eth.SignedTerms) erro
 	if refusal := r.registry.CheckSigner(ctx, signed.Validator, signed.Timestamp/1000); refusal != nil {
 		return refusal
 	}
-	return r.preferences.SetSignedTerms(ctx, signed)
+	return r.preferences.SetSignedTerms(ctx, signed, r.confirmedTime())
 }

@@ -127,16 +127,24 @@ func (r *Relay) checkWishes(key auction.Key, header *eth.SignedBuilderBid) error
 
 // SetPaymentCap implements serve.Backend.
 func (r *Relay) SetPaymentCap(ctx context.Context, slot auction.Slot, proposer auction.PublicKey, limit eth.Gwei) (isFirst bool, _ error) {
-	duties, err := r.beacon.CurrentDuties()
-	if err != nil {
+	if err := r.checkProposer(slot, proposer); err != nil {
 		return false, err
-	}
-	switch i := slices.IndexFunc(duties, func(d beacon.Duty) bool { return d.Slot == slot }); {
-	case i < 0:
-		return false, auction.Refuse(auction.Unavailable, "this relay does not know yet who proposes slot %d", slot)
-	case duties[i].Proposer != proposer:
-		return false, auction.Refuse(auction.WrongProposer, "the proposer of slot %d is %s", slot, duties[i].Proposer)
 	}
 	_, sent := r.preferences.PaymentCap(slot, proposer)
 	return !sent, r.preferences.SetPaymentCap(ctx, slot, proposer, limit)
+}
+
+// checkProposer comes before any write for a client, since a slot's records have room only for its proposers.
+func (r *Relay) checkProposer(slot auction.Slot, proposer auction.PublicKey) error {
+	duties, err := r.beacon.CurrentDuties()
+	if err != nil {
+		return err
+	}
+	switch i := slices.IndexFunc(duties, func(d beacon.Duty) bool { return d.Slot == slot }); {
+	case i < 0:
+		return auction.Refuse(auction.Unavailable, "this relay does not know yet who proposes slot %d", slot)
+	case duties[i].Proposer != proposer:
+		return auction.Refuse(auction.WrongProposer, "the proposer of slot %d is %s", slot, duties[i].Proposer)
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package serve
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -58,7 +59,7 @@ func (a *API) register(r *http.Request, body *web.Body) error {
 		ctx, cancel := context.WithTimeout(ctx, registerTimeout)
 		defer cancel()
 		// Terms come first, so that a new validator is not sold without them. Bad ones cost it no registration.
-		outcome <- cmp.Or(setTerms(ctx), a.backend.Register(ctx, registry.Batch{Client: body.Client, Entries: batch, Accepted: func(validator auction.PublicKey, isNew bool) {
+		outcome <- refuseBoth(setTerms(ctx), a.backend.Register(ctx, registry.Batch{Client: body.Client, Entries: batch, Accepted: func(validator auction.PublicKey, isNew bool) {
 			a.signs.heardFrom(validator, address, isNew)
 		}}))
 	}()
@@ -72,4 +73,12 @@ func (a *API) register(r *http.Request, body *web.Body) error {
 	case <-time.After(registerPatience):
 		return auction.Refuse(auction.Unavailable, "still checking and saving these %d registrations: send them again in a minute to see the outcome", len(batch))
 	}
+}
+
+// refuseBoth names all that was not stored. The registrations' code wins, as a sidecar may get the terms' every epoch.
+func refuseBoth(terms, registrations error) error {
+	if refusal, is := errors.AsType[*auction.Refusal](registrations); is && terms != nil {
+		return auction.Refuse(refusal.Code, "%v. The terms were refused too: %v", registrations, terms)
+	}
+	return cmp.Or(registrations, terms)
 }

@@ -69,3 +69,14 @@ func TestOneRegistrationTooManyIsRefusedInJSON(t *testing.T) {
 		start(t, &fakeBackend{}).Post(t, validatorsPath, webtest.SendJSON, body).RequireRefusal(t, 413, auction.TooLarge)
 	})
 }
+
+func TestARefusalOfTermsHidesNoRefusedRegistration(t *testing.T) {
+	backend := &fakeBackend{register: func([]eth.Registration) error { return auction.Refuse(auction.Unavailable, "entry 0 is not saved") }}
+	mux, reply := webtest.NewMux(), httptest.NewRecorder()
+	serve.New(mux, backend)
+	request := httptest.NewRequest(http.MethodPost, validatorsPath+"?filtering=global", bytes.NewReader(make([]byte, eth.RegistrationSize)))
+	request.Header.Set("Content-Type", "application/octet-stream")
+	mux.ServeHTTP(reply, request)
+	require.Equal(t, http.StatusServiceUnavailable, reply.Code)
+	require.Regexp(t, "entry 0 is not saved.*no terms were set", reply.Body.String())
+}

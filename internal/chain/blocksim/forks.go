@@ -12,7 +12,7 @@ import (
 )
 
 // A node that has missed a fork judges its first blocks by the old rules: it would pass an invalid one, and
-// blame a builder for a valid one. If the fork has no method of its own, only the node's schedule shows that.
+// blame a builder for a valid one. Only its schedule shows that, as a node may have a fork's method before it has the date.
 
 const (
 	methodNotFound = -32601
@@ -26,8 +26,8 @@ var configCall = textBody(`{"jsonrpc":"2.0","id":1,"method":"eth_config","params
 type Upgrade struct {
 	// at is the fork's time, in Unix seconds.
 	at int64
-	// settled excuses a node that keeps its schedule to itself.
-	settled bool
+	// lenient excuses a node that keeps its schedule to itself. The fork's method, or its age, then speaks for it.
+	lenient bool
 }
 
 // UpgradeFor returns what a block of a slot demands.
@@ -35,10 +35,11 @@ func UpgradeFor(network *eth.Network, slot auction.Slot) Upgrade {
 	schedule, epoch := network.Current(), network.Epoch(slot)
 	fork := schedule.ForkIn(epoch)
 	start := schedule.Start(fork)
-	if fork <= eth.Electra || start == 0 || fork.ValidationMethod() != (fork-1).ValidationMethod() {
+	if fork <= eth.Electra || start == 0 {
 		return Upgrade{}
 	}
-	return Upgrade{at: network.SlotStart(auction.Slot(start * network.SlotsPerEpoch)).Unix(), settled: epoch >= start+settlingEpochs}
+	hasOwnMethod := fork.ValidationMethod() != (fork - 1).ValidationMethod()
+	return Upgrade{at: network.SlotStart(auction.Slot(start * network.SlotsPerEpoch)).Unix(), lenient: hasOwnMethod || epoch >= start+settlingEpochs}
 }
 
 // ForkError says that a node cannot be relied on in a fork. Builders read it.
@@ -79,12 +80,12 @@ func (s *Simulator) checkUpgrade(ctx context.Context, node int, fork eth.Fork, w
 		return nil
 	}
 	result, err := s.ask(ctx, s.urls[node], configCall)
-	if _, objected := errors.AsType[*rpcError](err); err != nil && !objected && !want.settled {
+	if _, objected := errors.AsType[*rpcError](err); err != nil && !objected && !want.lenient {
 		return err
 	}
 	var times forkTimes
 	switch silent := err != nil || json.Unmarshal(result, &times) != nil || times.Current == nil; {
-	case silent && !want.settled:
+	case silent && !want.lenient:
 		return &ForkError{fork, "or else it cannot say so, since it does not serve eth_config"}
 	case !silent && !times.has(want.at):
 		return &ForkError{fork, "its schedule has no fork at " + time.Unix(want.at, 0).UTC().Format(time.RFC3339)}

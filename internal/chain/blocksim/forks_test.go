@@ -66,3 +66,18 @@ func TestAMissingMethodNamesTheFork(t *testing.T) {
 	defer node.Close()
 	require.ErrorContains(t, Ping(t.Context(), node.URL, eth.Gloas), "does not know the fork gloas: it has no flashbots_validateBuilderSubmissionV6")
 }
+
+func TestANodeWithGloassMethodMustHaveItsDateToo(t *testing.T) {
+	genesis := time.Now()
+	network, without := ethtest.Network(eth.Fulu, genesis, 12*time.Second), ethtest.Network(eth.Fulu, genesis, 12*time.Second)
+	ethtest.Schedule(network, eth.Gloas, 3)
+	unready := func(knows *eth.Network) *ForkError {
+		node := httptest.NewServer(chain.Simulator{Network: func() *eth.Network { return knows }})
+		defer node.Close()
+		return Unready(t.Context(), node.URL, network, 1)
+	}
+	require.Nil(t, unready(network))
+	require.Nil(t, unready(nil), "with no eth_config, the method speaks for it")
+	require.NotNil(t, unready(without))
+	require.ErrorContains(t, unready(without), "gloas: its schedule has no fork at")
+}

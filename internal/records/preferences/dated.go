@@ -16,6 +16,9 @@ import (
 //	48 bytes  a name, which is most often a validator's key
 //	8 bytes   the date, in Unix milliseconds
 //	the rest  its value
+//
+// A change that failed may be on a minority, where the next writer does not see it. So a quorum reserves each date before
+// any relay has its value. A change that begins later reads the reservation, and takes a later date whatever the clocks say.
 const datedKeySize, datedHeadSize = 1 + keySize, 1 + keySize + 8
 
 func (k kind) isDated() bool { return k >= standingTerms }
@@ -36,9 +39,45 @@ func dateOf(record []byte) uint64 {
 
 func valueOf(record []byte) []byte { return record[min(len(record), datedHeadSize):] }
 
-// successor returns a record that replaces what a quorum holds, whatever the clocks say.
-func successor(key, held []byte, now time.Time, value []byte) []byte {
-	return newDated(key, max(uint64(max(now.UnixMilli(), 0)), dateOf(held)+1), value)
+func millis(at time.Time) uint64 { return uint64(max(at.UnixMilli(), 0)) }
+
+// reservationKey takes a dated key or record.
+func reservationKey(of []byte) []byte {
+	return datedKey(kindOf(of)|reserved, auction.PublicKey(of[1:]))
+}
+
+func reservationOf(record []byte) []byte {
+	return newDated(reservationKey(record), dateOf(record), nil)
+}
+
+// withReservations returns what must be read of a quorum before keys are changed.
+func withReservations(keys [][]byte) (all [][]byte) {
+	for _, key := range keys {
+		all = append(all, key, reservationKey(key))
+	}
+	return all
+}
+
+// lastDate is the latest date that a key's record had at any relay when the reading began.
+func lastDate(key []byte, held map[string][]byte) uint64 {
+	return max(dateOf(held[string(key)]), dateOf(held[string(reservationKey(key))]))
+}
+
+// successor returns a record that replaces every earlier one, confirmed or not.
+func successor(key []byte, held map[string][]byte, now time.Time, value []byte) []byte {
+	return newDated(key, max(millis(now), lastDate(key, held)+1), value)
+}
+
+// reserve must succeed before successors are put. Now is zero if peers have not confirmed the clock.
+func (t *Table) reserve(ctx context.Context, successors [][]byte, now time.Time) error {
+	if now.IsZero() && len(successors) > 0 {
+		return errNoClock
+	}
+	var reservations [][]byte
+	for _, record := range successors {
+		reservations = append(reservations, reservationOf(record))
+	}
+	return t.put(ctx, reservations...)
 }
 
 func later(a, b []byte) []byte {
@@ -50,18 +89,22 @@ func later(a, b []byte) []byte {
 
 // replace gives keys a value, once a quorum has stored that.
 func (t *Table) replace(ctx context.Context, keys [][]byte, now time.Time, value []byte) error {
-	held, err := t.Lookup(ctx, keys)
+	held, err := t.Lookup(ctx, withReservations(keys))
 	if err != nil {
 		return errNoQuorum
 	}
 	var records [][]byte
 	for _, key := range keys {
-		records = append(records, successor(key, held[string(key)], now, value))
+		records = append(records, successor(key, held, now, value))
+	}
+	if err := t.reserve(ctx, records, now); err != nil {
+		return err
 	}
 	return t.put(ctx, records...)
 }
 
 var (
+	errNoClock     = auction.Refuse(auction.Unavailable, "this relay cannot date the change, as its peers have not confirmed its clock")
 	errNoQuorum    = auction.Refuse(auction.Unavailable, "too few regions answered to know the proposers' terms")
 	errUnconfirmed = auction.Refuse(auction.Unavailable, "no quorum has stored the change, though it may yet take effect: send it again")
 )

@@ -47,6 +47,10 @@ const (
 	token         // the digest of the token that may set them
 	currentList   // the digest of an edition
 	edition       // addresses in order
+	stamp         // the signed terms that were last begun, under their timestamp
+
+	// reserved is added to a dated kind, for the record of the latest date that a change may have.
+	reserved kind = 0x40
 )
 
 func keyFor(k kind, slot auction.Slot) []byte {

@@ -14,9 +14,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
-// StaleTerms refuses signed terms that are no later than those in force.
-const StaleTerms auction.Code = "stale_terms"
-
 // stageSize validators share a read and a write, and stagesAtOnce of those may be under way for a request.
 const stageSize, stagesAtOnce = 512, 4
 
@@ -75,22 +72,27 @@ func (t *Table) SetTerms(ctx context.Context, r Request, now time.Time) error {
 	for n, stage := range stages {
 		saving.Go(func() error {
 			tokens, terms := keysOf(token, stage), keysOf(standingTerms, stage)
-			held, err := t.Lookup(ctx, slices.Concat(tokens, terms))
+			held, err := t.Lookup(ctx, slices.Concat(tokens, withReservations(terms)))
 			if err != nil {
 				return errNoQuorum
 			}
-			var records [][]byte
+			var repeats, changes [][]byte
 			for i, key := range terms {
 				switch record := held[string(key)]; {
 				case !covers(held[string(tokens[i])]):
 					others[n] = append(others[n], stage[i])
-				case r.Periodic && bytes.Equal(valueOf(record), value):
-					records = append(records, record) // only a minority may have it
+				case r.Periodic && bytes.Equal(valueOf(record), value) && dateOf(record) == lastDate(key, held):
+					repeats = append(repeats, record) // only a minority may have it
 				default:
-					records = append(records, successor(key, record, now, value))
+					changes = append(changes, successor(key, held, now, value))
 				}
 			}
-			return t.put(ctx, records...)
+			if err := t.reserve(ctx, changes, now); err != nil {
+				return err
+			} else if err := t.stampMisdated(ctx, changes, now); err != nil {
+				return err
+			}
+			return t.put(ctx, append(repeats, changes...)...)
 		})
 	}
 	if err := saving.Wait(); err != nil {
@@ -99,24 +101,6 @@ func (t *Table) SetTerms(ctx context.Context, r Request, now time.Time) error {
 		return refuse(all)
 	}
 	return nil
-}
-
-// SetSignedTerms stores on a quorum terms whose signature and date the caller has checked, unless later ones stand.
-func (t *Table) SetSignedTerms(ctx context.Context, signed eth.SignedTerms) error {
-	value, err := t.encodeTerms(ctx, &signed.Terms)
-	if err != nil {
-		return err
-	}
-	key := datedKey(standingTerms, signed.Validator)
-	held, err := t.lookUp(ctx, key)
-	if err != nil {
-		return err
-	}
-	record := newDated(key, signed.Timestamp, value)
-	if signed.Timestamp <= dateOf(held) && !bytes.Equal(record, held) {
-		return auction.Refuse(StaleTerms, "the terms in force have timestamp_ms %d: sign these with a later one", dateOf(held))
-	}
-	return t.put(ctx, record)
 }
 
 // encodeTerms refuses a filter that would filter nothing.

@@ -81,15 +81,15 @@ func TestABatchSetsTheTermsOfThoseThatItsTokenCovers(t *testing.T) {
 func TestAReplayOfSignedTermsUndoesNothing(t *testing.T) {
 	n, tables := openAll(t)
 	loose := signedAt(5000, eth.Terms{})
-	require.NoError(t, tables[5].SetSignedTerms(t.Context(), loose))
-	require.NoError(t, tables[0].SetSignedTerms(t.Context(), loose), "a retry")
-	requireRefusal(t, tables[0].SetSignedTerms(t.Context(), signedAt(5000, choosy)), StaleTerms)
+	require.NoError(t, tables[5].SetSignedTerms(t.Context(), loose, noon))
+	require.NoError(t, tables[0].SetSignedTerms(t.Context(), loose, noon), "a retry")
+	requireRefusal(t, tables[0].SetSignedTerms(t.Context(), signedAt(5000, choosy), noon), StaleTerms)
 
 	n.SetDown(true, 5)
 	request := Request{Validators: []auction.PublicKey{validator}, Token: "own", Terms: choosy}
 	require.NoError(t, tables[0].Grant(t.Context(), request.Validators, TokenDigest("own"), noon))
 	require.NoError(t, tables[0].SetTerms(t.Context(), request, noon)) // by a clock that is behind the signer's
-	requireRefusal(t, tables[5].SetSignedTerms(t.Context(), loose), StaleTerms)
+	requireRefusal(t, tables[5].SetSignedTerms(t.Context(), loose, noon), StaleTerms)
 	requireStanding(t, tables[5], validator, choosy)
 }
 
@@ -110,15 +110,15 @@ func TestASlotKeepsItsTermsAndItsListAtARelayThatHeardOnlyOfLaterOnes(t *testing
 		}
 		return terms.Avoided.All
 	}
-	requireRefusal(t, tables[0].SetSignedTerms(t.Context(), filtered), NoAddressList)
+	requireRefusal(t, tables[0].SetSignedTerms(t.Context(), filtered, noon), NoAddressList)
 	requireRefusal(t, setList(nil), auction.Malformed)
 	require.Empty(t, avoided(tables[0], 4))
 	require.NoError(t, setList(first))
-	require.NoError(t, tables[0].SetSignedTerms(t.Context(), filtered))
+	require.NoError(t, tables[0].SetSignedTerms(t.Context(), filtered, noon))
 	require.Equal(t, first, avoided(tables[4], 5))
 	require.NoError(t, setList(second))
 	require.Equal(t, second, avoided(tables[4], 6))
-	require.NoError(t, tables[5].SetSignedTerms(t.Context(), signedAt(2, eth.Terms{})))
+	require.NoError(t, tables[5].SetSignedTerms(t.Context(), signedAt(2, eth.Terms{}), noon))
 
 	n.SetDown(true, 0, 1, 2, 4)
 	_, err := tables[5].Fix(t.Context(), 5, validator)
@@ -176,7 +176,7 @@ func opensWhole(t *testing.T, format int, nextCap []byte) {
 	require.NoError(t, table.ConfirmSlots(t.Context(), []auction.Slot{6}, 0))
 	limit, _ := table.PaymentCap(6, validator)
 	require.EqualValues(t, 61, limit)
-	require.NoError(t, table.SetSignedTerms(t.Context(), signedAt(1, choosy)))
+	require.NoError(t, table.SetSignedTerms(t.Context(), signedAt(1, choosy), noon))
 	_, err = table.Fix(t.Context(), 5, validator)
 	require.NoError(t, err)
 	require.NoError(t, table.Close())
