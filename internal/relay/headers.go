@@ -23,11 +23,6 @@ type servedHeaders struct {
 	lastRoot   atomic.Pointer[openingsRoot]
 }
 
-// Header implements serve.Backend.
-func (r *Relay) Header(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error) {
-	return r.header(ctx, headers.Query{Key: key, Moment: r.moment(asOf), Proposer: proposer, ParentRoot: parentRoot})
-}
-
 // firmHeader is for the gossip network, from which no bid can be withdrawn.
 func (r *Relay) firmHeader(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, _ time.Time) (*eth.SignedBuilderBid, error) {
 	return r.header(ctx, headers.Query{Key: key, Firm: true, Proposer: proposer, ParentRoot: parentRoot})
@@ -46,8 +41,8 @@ func (r *Relay) header(ctx context.Context, q headers.Query) (*eth.SignedBuilder
 	if err != nil {
 		return nil, err
 	}
-	winner := headers.Winner{Builder: r.builders.Standing(bid.Rank.Builder), Proposer: header.Trace.Proposer, ParentRoot: header.ParentRoot}
-	if err := cmp.Or(asError(q.Vet(winner)), r.suspects.whyNotSell(bid), r.treasury.WhyNotSign(bid.Key, header), r.checkWishes(bid.Key, header)); err != nil {
+	winner := headers.Winner{Proposer: header.Trace.Proposer, ParentRoot: header.ParentRoot}
+	if err := cmp.Or(asError(r.whyNotSell(bid)), asError(q.Vet(winner)), r.treasury.WhyNotSign(bid.Key, header), r.checkWishes(bid.Key, header)); err != nil {
 		return nil, err
 	}
 	if h := &r.headers; h.lastServed.Swap(bid) != bid {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -65,7 +66,8 @@ func (m measured) Header(ctx context.Context, key auction.Key, parentRoot *aucti
 
 func (m measured) NextHeader(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time, held *eth.SignedBuilderBid, isLast bool) (*eth.SignedBuilderBid, error) {
 	start, served := time.Now(), auction.Rank{}
-	header, err := m.Relay.Header(ctx, key, parentRoot, proposer, asOf)
+	// Clients keep a stream's latest bid however it closes, so a pledge that was sent early could not be withdrawn.
+	header, err := m.header(ctx, headers.Query{Key: key, Moment: m.moment(asOf), Passed: !isLast, Proposer: proposer, ParentRoot: parentRoot})
 	if header != nil {
 		served = header.Trace.Rank()
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
@@ -52,7 +51,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 			TablesWhole:     r.tablesWhole,
 			Covers:          r.covers,
 			Lodged:          r.lodged,
-			Barred:          func(builder auction.PublicKey) bool { return r.started.Load() && r.builders.Standing(builder).Banned() },
+			Barred:          r.barred,
 			HasBuilderKey:   func() bool { return r.rosterFile.Load().CheckBuilderKey(r.setup.BuilderKey) == nil },
 			BytesPerSecond:  r.setup.Relay.BulkMbit * 1_000_000 / 8 / bulkShare,
 			Seed:            rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret

@@ -15,10 +15,12 @@ func (s *suspects) of(slot auction.Slot) *atomic.Pointer[delivery.Suspicion] {
 	return &s[slot%auction.Slot(len(s))]
 }
 
-// whyNotSell covers a bid that was saved before its builder turned suspect.
-func (s *suspects) whyNotSell(bid *auction.Bid) error {
-	return asError(s.of(bid.Key.Slot-1).Load().Bars(bid.Key, bid.Rank.Builder))
+func (r *Relay) whyNotSell(bid *auction.Bid) *auction.Refusal {
+	return delivery.WhyNotSell(bid, r.builders.Standing(bid.Rank.Builder), r.suspects.of(bid.Key.Slot-1).Load())
 }
+
+// barred picks the bids that voters cut.
+func (r *Relay) barred(bid *auction.Bid) bool { return r.started.Load() && r.whyNotSell(bid) != nil }
 
 func (r *Relay) examine(job delivery.Examine) {
 	r.beacon.Examine(job.Slot, job.Root, job.Final, func(verdict auction.Verdict) {

@@ -1,10 +1,12 @@
 package delivery
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
 // A builder is suspect from when a quorum's nodes lack its payload until any node imports it. Its bids for the next slot
@@ -28,6 +30,11 @@ func (s *Suspicion) Bars(key auction.Key, builder auction.PublicKey) *auction.Re
 		return unproved
 	}
 	return nil
+}
+
+// WhyNotSell is the rule for a bid that is stored already. Headers are refused by it, and bids that are not firm are cut by it.
+func WhyNotSell(bid *auction.Bid, builder trust.Standing, lastSlot *Suspicion) *auction.Refusal {
+	return cmp.Or(builder.Serve(bid), lastSlot.Bars(bid.Key, bid.Rank.Builder))
 }
 
 // WhyNotBid says why a builder may not bid in an auction just now, if it may not.

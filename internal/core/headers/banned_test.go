@@ -18,7 +18,7 @@ func TestABannedBuildersBidLeavesTheNextBestOnSale(t *testing.T) {
 	require.True(t, answered)
 
 	var breach error
-	if refusal := query.Vet(Winner{Builder: trust.Standing{Blocked: winner.ID == banned.ID}}); refusal != nil {
+	if refusal := (trust.Standing{Blocked: winner.ID == banned.ID}).Serve(winner); refusal != nil {
 		breach = fmt.Errorf("the proposer gets no header, though an honest bid is saved: %w", refusal)
 	}
 	knownbug.Expect(t, "D14", breach)

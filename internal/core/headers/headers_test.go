@@ -134,7 +134,7 @@ func TestAWinnerIsServedOnlyToItsProposerOnItsParentWhileItsBuilderMayBid(t *tes
 	require.Nil(t, q.Vet(Winner{Proposer: q.Proposer, ParentRoot: *q.ParentRoot}))
 	require.Equal(t, auction.WrongProposer, q.Vet(Winner{ParentRoot: *q.ParentRoot}).Code)
 	require.Equal(t, auction.UnknownParent, q.Vet(Winner{Proposer: q.Proposer}).Code)
-	require.Equal(t, auction.BuilderNotAllowed, q.Vet(Winner{Builder: trust.Standing{Blocked: true}, Proposer: q.Proposer, ParentRoot: *q.ParentRoot}).Code)
+	require.Equal(t, auction.BuilderNotAllowed, trust.Standing{Blocked: true}.Serve(new(auction.Bid)).Code)
 }
 
 func TestAStaleRelayWaitsBrieflyBeforeItRefuses(t *testing.T) {

@@ -2,6 +2,7 @@ package headers
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/agreement"
@@ -73,6 +74,11 @@ func (v view) winner(date time.Duration) (*auction.Bid, *auction.Refusal) {
 func (v view) latest(q Query) *auction.Bid {
 	if q.Firm {
 		v.lanes = nil
+	} else if q.Passed {
+		v.lanes = slices.DeleteFunc(slices.Clone(v.lanes), func(lane *register.Register) bool {
+			bid := lane.Winner(v.networkTime, v.now).Bid
+			return bid != nil && bid.Pledged
+		})
 	}
 	return v.lanes.Winner(v.key, v.register, v.networkTime, v.now)
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
 // Query asks for the winner for a slot and parent.
@@ -21,6 +20,8 @@ type Query struct {
 	Proposer auction.PublicKey
 	// Firm, with no Moment, asks for the best bid that cannot be replaced.
 	Firm bool
+	// Passed, with no Moment, asks for the best bid that is not pledged.
+	Passed bool
 	// ParentRoot is set if the proposer has named the beacon block that it builds on. RootOf then reads an auction's.
 	ParentRoot *auction.Hash
 	RootOf     func(*auction.Opening) (root auction.Hash, known bool)
@@ -28,16 +29,12 @@ type Query struct {
 
 // Winner is what is known of a query's winner once its header has been read.
 type Winner struct {
-	Builder    trust.Standing
 	Proposer   auction.PublicKey
 	ParentRoot auction.Hash
 }
 
 // Vet says why a proposer may not be given its query's winner. It is never given the next best, which other relays would not name.
 func (q Query) Vet(w Winner) *auction.Refusal {
-	if refusal := w.Builder.Serve(); refusal != nil {
-		return refusal
-	}
 	if refusal := q.otherRoot(w.ParentRoot); refusal != nil { // a bid can arrive before its auction's attributes
 		return refusal
 	}

@@ -137,7 +137,7 @@ func (k *Keeper) overdue(l *lane) (sequence uint64) {
 func (k *Keeper) withdrawBarred() {
 	for _, parent := range k.window.Parents() {
 		for _, lane := range parent.Lanes {
-			if top := lane.Top(); k.Self.Voter && !top.IsCut() && !k.TooLate(top.Key.Slot) && k.node.Barred(top.Rank.Builder) {
+			if top := lane.Top(); k.Self.Voter && !top.IsCut() && !k.TooLate(top.Key.Slot) && k.node.Barred(top) {
 				k.Withdraw(top)
 			}
 		}

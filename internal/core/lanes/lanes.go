@@ -49,8 +49,8 @@ type Node interface {
 	CutStamp() time.Duration
 	// Vote reports whether this relay may vote in a slot, and if so notes that it has.
 	Vote(auction.Slot) bool
-	// Barred reports whether a builder's bids may not be served.
-	Barred(auction.PublicKey) bool
+	// Barred reports whether a bid may not be sold.
+	Barred(*auction.Bid) bool
 }
 
 // Offer is a replaceable bid of which only the trace has been read.

@@ -18,6 +18,6 @@ func (v forLanes) Vote(slot auction.Slot) bool { return v.n.vote(slot) }
 
 func (v forLanes) TellFollowers(m message.Message) { v.n.gossip.TellFollowers(m) }
 
-func (v forLanes) Barred(builder auction.PublicKey) bool {
-	return v.n.config.Barred != nil && v.n.config.Barred(builder)
+func (v forLanes) Barred(bid *auction.Bid) bool {
+	return v.n.config.Barred != nil && v.n.config.Barred(bid)
 }

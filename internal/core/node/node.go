@@ -45,8 +45,8 @@ type Config struct {
 	TablesWhole func(*roster.Roster) bool
 	// HasBuilderKey, if set, says whether the relay can sign envelopes just now.
 	HasBuilderKey func() bool
-	// Barred, if set, reports whether a builder's bids may not be served.
-	Barred func(auction.PublicKey) bool
+	// Barred, if set, reports whether a stored bid may not be sold.
+	Barred func(*auction.Bid) bool
 	// Covers, if set, reports whether a bid is within collateral that its builder may use.
 	Covers func(*auction.Rank) bool
 	// Lodged must be set with it: see delivery.Deliverer.

@@ -74,6 +74,8 @@ type Standing struct {
 	Listed, Blocked, Suspended bool
 	// Encumbered is set while a lien or a forfeit keeps its collateral from backing bids.
 	Encumbered bool
+	// Forfeited is set if that is a forfeit.
+	Forfeited bool
 	// Terms are the strictest of the listings', with MaxBid filled in.
 	Terms
 }
@@ -81,14 +83,22 @@ type Standing struct {
 // Banned reports whether the builder may bid nowhere.
 func (s Standing) Banned() bool { return s.Blocked || s.Suspended }
 
-// Serve says why a proposer must not be given the builder's saved bid, if it must not. The bids that
-// it beat are gone, so the proposer is refused, and takes another relay's block or builds its own.
-func (s Standing) Serve() *auction.Refusal {
-	if s.Banned() {
-		return auction.Refuse(auction.BuilderNotAllowed, "the best bid's builder has since been suspended or blocked")
+// Serve says why the builder's stored bid may not be sold, if it may not. A proposer whose winner it is gets that refusal.
+// Voters cut it unless it is firm, so that it gives way to the next best.
+func (s Standing) Serve(bid *auction.Bid) *auction.Refusal {
+	switch {
+	case s.Banned():
+		return banned
+	case bid.Pledged && (s.Forfeited || !isWithin(bid.Rank.Value, s.Collateral)):
+		return unsecured
 	}
 	return nil
 }
+
+var (
+	banned    = auction.Refuse(auction.BuilderNotAllowed, "the best bid's builder has since been suspended or blocked")
+	unsecured = auction.Refuse(auction.Unavailable, "the best bid has not passed its simulation, and its builder's collateral no longer covers it")
+)
 
 // Admit says why a bid may not enter, if it may not.
 func (s Standing) Admit(value auction.Value, simulated bool) *auction.Refusal {
@@ -154,7 +164,7 @@ func standingOf(versions map[Decision]uint32) (s Standing) {
 		case d.Kind == Suspension:
 			s.Suspended = true
 		case d.Kind == Lien || d.Kind == Forfeit:
-			s.Encumbered = true
+			s.Encumbered, s.Forfeited = true, s.Forfeited || d.Kind == Forfeit
 		case d.Kind == Listing && s.Listed:
 			s.Terms = strictest(s.Terms, d.Terms.filledIn())
 		case d.Kind == Listing:

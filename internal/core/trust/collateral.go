@@ -103,7 +103,7 @@ func (b *Book) Debts(builder auction.PublicKey) (debts []Debt) {
 	for _, lien := range liens {
 		sold := lien.Evidence
 		if len(debts) == 0 || debts[len(debts)-1].Slot != sold.Slot {
-			failed := b.hasFailed(builder, sold.BlockHash)
+			failed := b.hasFailed(builder, sold)
 			least := b.leastSold(builder, sold)
 			debts = append(debts, Debt{Evidence: least, Proved: failed && least == sold || b.versions(builder)[Suspend(builder, sold.Slot).Decision] > 0})
 		}
@@ -122,12 +122,12 @@ func (b *Book) leastSold(builder auction.PublicKey, sold Evidence) Evidence {
 	return sold
 }
 
-func (b *Book) hasFailed(builder auction.PublicKey, block auction.Hash) bool {
-	return slices.ContainsFunc(b.InForce(builder, Forfeit), func(e Entry) bool { return e.Evidence.BlockHash == block })
+func (b *Book) hasFailed(builder auction.PublicKey, sold Evidence) bool {
+	return slices.ContainsFunc(b.InForce(builder, Forfeit), func(e Entry) bool { return e.condemns(sold) })
 }
 
 // AwaitsVerdict reports whether a pledge has a lien, and its block is not known to have failed.
 func (b *Book) AwaitsVerdict(p auction.Pledge) bool {
 	lien := decisionOn(Lien, p)
-	return Entry{lien, b.versions(lien.Builder)[lien]}.InForce() && !b.hasFailed(lien.Builder, p.Rank.BlockHash)
+	return Entry{lien, b.versions(lien.Builder)[lien]}.InForce() && !b.hasFailed(lien.Builder, lien.Evidence)
 }

@@ -14,3 +14,42 @@ func TestNothingIsOwedForABlockThatPassedAtAValueWhichMayHaveBeenSigned(t *testi
 	b.Merge(LienOn(low), LienOn(high), Discharge(low), ForfeitFor(high, "", "it pays less"))
 	require.Equal(t, []Debt{{Evidence: Evidence{Value: low.Rank.Value}, Most: high.Rank.Value}}, b.Debts(low.Rank.Builder))
 }
+
+func TestADebtNeedsAVerdictThatTheBlockFailedItsProposer(t *testing.T) {
+	sold, raised := auction.Pledge{Rank: auction.Rank{Value: auction.Wei(131)}}, auction.Pledge{Rank: auction.Rank{Value: auction.Wei(137)}}
+	for _, c := range []struct {
+		failed  auction.Pledge
+		verdict string
+		owed    bool
+	}{
+		{sold, "block accesses blacklisted address: 0x01", false},
+		{sold, "block gas limit mismatch: got 1, expected 2", false},
+		{sold, "invalid blobs bundle", false},
+		{raised, "could not verify proposer payment", false},
+		{sold, "could not verify proposer payment", true},
+		{raised, "nonce too low", true},
+	} {
+		var b Book
+		b.Merge(LienOn(sold), ForfeitFor(c.failed, "", "simulation failed: "+c.verdict))
+		require.Equal(t, c.owed, b.Debts(sold.Rank.Builder)[0].Proved, c.verdict)
+		require.Equal(t, !c.owed, b.AwaitsVerdict(sold), c.verdict)
+	}
+}
+
+func TestAPledgeIsSoldOnlyWhileCollateralCoversIt(t *testing.T) {
+	var b Book
+	lodge := func(wei uint64) {
+		b.Merge(b.Enact(Decision{Kind: Listing, Terms: Terms{Collateral: auction.Wei(wei)}})...)
+	}
+	passed := &auction.Bid{Rank: auction.Rank{Value: auction.Wei(100)}}
+	sells := func() bool {
+		require.Nil(t, b.Standing(passed.Rank.Builder).Serve(passed))
+		return b.Standing(passed.Rank.Builder).Serve(passed.AsPledged(true)) == nil
+	}
+	lodge(99)
+	require.False(t, sells())
+	lodge(100)
+	require.True(t, sells())
+	b.Merge(ForfeitFor(passed.Pledge(), "", "nonce too low"))
+	require.False(t, sells())
+}

@@ -4,6 +4,7 @@
 package validation
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -138,7 +139,7 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	// Any other bid is kept only once it is valid, so that refused bytes push nothing out of memory.
 	staged := job.Launched && (len(unproven) > 0 || p.Simulate != nil || rest.pending())
 	upload.Bid = upload.Bid.Marked(eth.InvitesRebids(fork, trace, pieces))
-	upload.Secured = p.isSecured(trace, registration.Terms, fork, pieces)
+	upload.Secured = p.isSecured(trace, registration, fork, pieces)
 	if staged {
 		upload.NewBytes = p.Payloads.Add(upload.Bid, carried)
 		ctx = job.stage(ctx, upload, len(unproven) > 0 || rest.pending())
@@ -146,13 +147,6 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	slow, ctx := errgroup.WithContext(ctx)
 	whole := sync.OnceValue(rest.wait)
 	slow.Go(whole)
-	if p.Simulate != nil {
-		block := blocksim.Block{Fork: fork, Payload: pieces, ParentRoot: attributes.ParentRoot, RegisteredGasLimit: registration.GasLimit, Wallet: trace.Wallet, Listed: listed}
-		block.Bid, block.GasUsed, block.Believed, block.Network = upload.Bid.Sequenced(job.Offer.Sequence), trace.GasUsed, job.Launched, job.Offer.Network
-		block.Upgrade = blocksim.UpgradeFor(p.Network, attributes.Slot)
-		block.MustRun = staged && upload.Secured && fork < eth.Gloas
-		slow.Go(func() error { return p.Simulate(ctx, block) })
-	}
 	proved := sync.OnceValue(func() error {
 		defer checked()
 		if ahead.checks.Wait(); ahead.gaveUp.Load() {
@@ -161,6 +155,16 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 		return p.Validator.CheckBlobs(trace.Slot, trace.Builder, unproven, p.Blobs.elsewhere(trace.Builder))
 	})
 	slow.Go(proved)
+	if p.Simulate != nil {
+		block := blocksim.Block{Fork: fork, Payload: pieces, ParentRoot: attributes.ParentRoot, RegisteredGasLimit: registration.GasLimit, Wallet: trace.Wallet, Listed: listed}
+		block.Bid, block.GasUsed, block.Believed, block.Network = upload.Bid.Sequenced(job.Offer.Sequence), trace.GasUsed, job.Launched, job.Offer.Network
+		block.Upgrade = blocksim.UpgradeFor(p.Network, attributes.Slot)
+		block.MustRun = staged && upload.Secured && fork < eth.Gloas
+		slow.Go(func() error {
+			verdict := p.Simulate(ctx, block)
+			return cmp.Or(whole(), proved(), verdict) // no signature covers blobs, so until they pass the bytes may be a stranger's
+		})
+	}
 	job.pledge(ctx, upload, whole, proved)
 	if err = slow.Wait(); err == nil && !staged {
 		upload.NewBytes = p.Payloads.Add(upload.Bid, carried)
@@ -185,8 +189,9 @@ func (p *Pipeline) Rerun(ctx context.Context, bid *auction.Bid, pieces payload.P
 }
 
 // isSecured reports whether a bid may be served while it is simulated. A block that is seen to pay can cost its proposer only by being invalid.
-func (p *Pipeline) isSecured(trace *eth.SignedTrace, terms *eth.Terms, fork eth.Fork, pieces payload.Payload) bool {
-	return p.Covers != nil && p.Covers(new(trace.Rank())) && terms.AllowsUnsimulated() && p.Network.CheckPaymentTo(trace.Wallet, fork, pieces) == nil
+// One that pays the wallet may not: collateral makes good neither the stake's stop nor clients' bans of the co-op.
+func (p *Pipeline) isSecured(trace *eth.SignedTrace, under eth.Registration, fork eth.Fork, pieces payload.Payload) bool {
+	return p.Covers != nil && p.Covers(new(trace.Rank())) && under.Terms.AllowsUnsimulated() && !trace.Pays(under.Wallet) && p.Network.CheckPayment(fork, pieces) == nil
 }
 
 // stage has a bid stored during its slow checks, unless it is about to be pledged. It returns their context.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/collateral"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -82,6 +83,12 @@ func (w *world) pledgeInvalid(slot auction.Slot) {
 
 func (r *relay) covers(rank *auction.Rank) bool {
 	return r.book.Standing(rank.Builder).Covers(rank.Value)
+}
+
+func (p *process) barred(b *auction.Bid) bool {
+	standing := p.book.Standing(b.Rank.Builder)
+	standing.Blocked = p.world.replacements.barred[b.Rank.Builder]
+	return delivery.WhyNotSell(b, standing, p.world.replacements.suspicions[suspecting{p, b.Key.Slot - 1}]) != nil
 }
 
 func (p *process) lodged(rank *auction.Rank) trust.Lodging {

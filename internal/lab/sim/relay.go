@@ -253,6 +253,8 @@ func (p *process) perform(effect host.Effect) {
 		p.takeLien(e)
 	case collateral.Discharge:
 		p.discharge(e)
+	case delivery.Suspicion:
+		p.suspect(e)
 	case collateral.Rerun:
 		p.rerun(e)
 	case collateral.Forfeit:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
@@ -28,6 +29,19 @@ type replacements struct {
 	answered []replacement
 	steps    map[auction.Hash]*bid
 	barred   map[auction.PublicKey]bool
+	// suspicions are those that stand, and suspected all that there have been.
+	suspicions map[suspecting]*delivery.Suspicion
+	suspected  []*delivery.Suspicion
+}
+
+type suspecting struct {
+	by   *process
+	slot auction.Slot
+}
+
+func (p *process) suspect(s delivery.Suspicion) {
+	all := &p.world.replacements
+	all.suspicions[suspecting{p, s.Slot}], all.suspected = &s, append(all.suspected, &s)
 }
 
 type replacement struct {
@@ -137,5 +151,6 @@ func (w *world) checkReplacements(p *process, q headers.Query, served *bid) {
 }
 
 func (w *world) mayHaveEnded(r replacement) bool {
-	return w.replacements.barred[r.Rank.Builder] || slices.ContainsFunc(w.replacements.offered, func(b *bid) bool { return b.sequence > r.sequence && r.sharesLane(b) })
+	suspect := slices.ContainsFunc(w.replacements.suspected, func(s *delivery.Suspicion) bool { return s.Bars(r.Key, r.Rank.Builder) != nil })
+	return suspect || w.replacements.barred[r.Rank.Builder] || slices.ContainsFunc(w.replacements.offered, func(b *bid) bool { return b.sequence > r.sequence && r.sharesLane(b) })
 }

@@ -111,7 +111,7 @@ func (p *process) newEpochs() *membership.Epochs {
 		Node: node.Config{
 			Self: p.ID, SlotDuration: w.slotDuration, AttestationsDue: w.attestationsDue, PayloadDue: w.payloadDue,
 			Notices: p.loadNotices(), TablesWhole: p.tablesWhole, Covers: p.covers, Lodged: p.lodged,
-			Barred:         func(builder auction.PublicKey) bool { return w.replacements.barred[builder] },
+			Barred:         p.barred,
 			ParentRootOf:   func(o auction.Opening) auction.Hash { return w.chain.on[o.Key].named },
 			BytesPerSecond: bytesPerSecond, ChainSlot: p.askSlotOnSale(), Seed: w.random.Uint64(), FoundBy: foundBy,
 		},

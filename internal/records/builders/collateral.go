@@ -38,22 +38,27 @@ func (l *List) Record(e trust.Entry, toQuorum bool) error {
 // SinceRefill returns how long ago another voter's list may last have been refilled from this one.
 func (l *List) SinceRefill() time.Duration { return l.table.SinceRefill() }
 
-// Forfeit puts one in force here at once. Run takes it to a quorum.
+// Forfeit puts one in force here at once, even if its like was ended before. Run takes it to a quorum.
 func (l *List) Forfeit(e trust.Entry) {
-	l.decide(func(*trust.Book) []trust.Entry { return []trust.Entry{e} })
+	l.decide(func(book *trust.Book) []trust.Entry { return book.Enact(e.Decision) })
 }
 
-// ConfirmForfeits returns once a quorum has stored those of a builder that this relay has decided.
+// ConfirmForfeits returns once a builder's will outlast this relay, and bind every relay that serves within bindsAfter.
 func (l *List) ConfirmForfeits(ctx context.Context, builder auction.PublicKey) error {
 	l.mu.RLock()
 	unsaved := slices.DeleteFunc(slices.Clone(l.unsaved), func(e trust.Entry) bool { return e.Kind != trust.Forfeit || e.Builder != builder })
+	inForce := l.book.InForce(builder, trust.Forfeit)
 	l.mu.RUnlock()
-	if len(unsaved) == 0 {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, commandPatience)
 	defer cancel()
-	if _, err := l.table.Put(ctx, encode(unsaved)); err != nil {
+	var err error
+	if len(unsaved) > 0 {
+		_, err = l.table.Put(ctx, encode(unsaved))
+	}
+	if err == nil && len(inForce) > 0 {
+		err = l.config.Group.Cover(ctx, noticesOf(inForce...))
+	}
+	if err != nil {
 		return auction.Refuse(auction.Unavailable, "the block is invalid, and a majority of regions did not record that in time")
 	}
 	return nil
