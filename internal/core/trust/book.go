@@ -87,6 +87,8 @@ func (s Standing) Banned() bool { return s.Blocked || s.Suspended }
 // Voters cut it unless it is firm, so that it gives way to the next best.
 func (s Standing) Serve(bid *auction.Bid) *auction.Refusal {
 	switch {
+	case s.Banned() && bid.Replaceable():
+		return givingWay
 	case s.Banned():
 		return banned
 	case bid.Pledged && (s.Forfeited || !isWithin(bid.Rank.Value, s.Collateral)):
@@ -97,6 +99,7 @@ func (s Standing) Serve(bid *auction.Bid) *auction.Refusal {
 
 var (
 	banned    = auction.Refuse(auction.BuilderNotAllowed, "the best bid's builder has since been suspended or blocked")
+	givingWay = auction.Refuse(auction.Unavailable, "the best bid is being withdrawn, as its builder has been suspended or blocked")
 	unsecured = auction.Refuse(auction.Unavailable, "the best bid has not passed its simulation, and its builder's collateral no longer covers it")
 )
 

@@ -53,3 +53,8 @@ func TestAPledgeIsSoldOnlyWhileCollateralCoversIt(t *testing.T) {
 	b.Merge(ForfeitFor(passed.Pledge(), "", "nonce too low"))
 	require.False(t, sells())
 }
+
+func TestTheRefusalOfABannedBuildersBidIsFinalOnlyIfThatIsFirm(t *testing.T) {
+	require.Equal(t, auction.BuilderNotAllowed, Standing{Blocked: true}.Serve(&auction.Bid{}).Code)
+	require.Equal(t, auction.Unavailable, Standing{Blocked: true}.Serve(&auction.Bid{Sequence: 1}).Code)
+}
