@@ -1,6 +1,7 @@
 package validation
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"testing"
@@ -16,7 +17,7 @@ import (
 )
 
 func TestABidOfStakeNeverStandsOnCollateral(t *testing.T) {
-	for _, wallet := range []eth.Address{{}, ethtest.CoopWallet} {
+	for _, paid := range []struct{ trustless, recipient eth.Address }{{}, {trustless: ethtest.CoopWallet}, {recipient: ethtest.CoopWallet}} {
 		w, under := newWorldOn(t, gloas, gloasAttributes), registration
 		w.launched, under.Wallet = false, ethtest.CoopWallet
 		w.Covers, w.Simulate = func(*auction.Rank) bool { return true }, func(context.Context, blocksim.Block) error { return nil }
@@ -24,10 +25,10 @@ func TestABidOfStakeNeverStandsOnCollateral(t *testing.T) {
 			return []*eth.Attributes{gloasAttributes}, []eth.Registration{under}, nil
 		}
 		bid := ethtest.NewBid(gloas, gloasAttributes, ethtest.Builder(0), auction.Wei(1e11))
-		bid.Wallet = wallet
+		bid.Wallet, bid.FeeRecipient = paid.trustless, cmp.Or(paid.recipient, bid.FeeRecipient)
 		upload, err := w.run(t, bid.Submit(ethtest.NewBody(eth.Gloas, 1, 2000, 0)), nil)
 		require.NoError(t, err)
-		require.Equal(t, wallet == eth.Address{}, upload.Secured)
+		require.Equal(t, cmp.Or(paid.trustless, paid.recipient) == eth.Address{}, upload.Secured)
 	}
 }
 
