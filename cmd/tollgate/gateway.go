@@ -41,6 +41,7 @@ type gatewayRunCmd struct {
 	TCPListen    string     `name:"tcp-listen" env:"TOLLGATE_TCP_LISTEN" placeholder:"HOST:PORT" help:"Also take bids here, in the TCP protocol of helix and ultra sound. Let nobody else reach it."`
 	KeyFile      []string   `default:"gateway-key.toml" env:"TOLLGATE_KEY_FILES" placeholder:"FILE" help:"What authorize made, by default ${default}. Repeat it for each of the builder's keys."`
 	BuilderKey   bool       `help:"Log in with the secret key in BUILDER_KEY, in place of a key file. An unlisted builder must."`
+	FirmBids     bool       `help:"Make every bid firm, even if it asks for cancellations or comes over TCP."`
 	PrivateBlobs bool       `env:"TOLLGATE_PRIVATE_BLOBS" help:"Send no blob ahead of its bid, since other listed builders could tell that it was sent."`
 	LogLevel     slog.Level `default:"info" env:"TOLLGATE_LOG_LEVEL" help:"One of debug, info, warn and error."`
 }
@@ -74,14 +75,14 @@ func (c *gatewayRunCmd) Run(ctx context.Context) error {
 func (c *gatewayRunCmd) logins() (logins []gateway.Login, err error) {
 	if c.BuilderKey {
 		key, err := readBuilderKey()
-		return []gateway.Login{{Key: key}}, err
+		return []gateway.Login{{Key: key, FirmBids: c.FirmBids}}, err
 	}
 	for _, path := range c.KeyFile {
 		k, err := config.LoadGatewayKey(strings.TrimSpace(path))
 		if err != nil {
 			return nil, err
 		}
-		logins = append(logins, gateway.Login{Key: k.Key, Authorization: &k.Authorization, FirmBids: k.FirmBids})
+		logins = append(logins, gateway.Login{Key: k.Key, Authorization: &k.Authorization, FirmBids: k.FirmBids || c.FirmBids})
 	}
 	return logins, nil
 }

@@ -137,8 +137,8 @@ func (s *stream) learn(answer *auction.Refusal, sent time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.clock()
-	s.tempo.answered(now, answer.Code == builder.Saved || answer.Code == auction.Outbid)
-	if answer.Code == builder.Saved {
+	s.tempo.answered(now, answer.Code == builder.Saved || answer.Code.Replaces())
+	if answer.Code == builder.Saved || answer.Code == builder.Stored {
 		s.tempo.saved(now - sent)
 	} else if isPassing(answer) {
 		s.refusal, s.refusedAt = answer, time.Now()

@@ -33,7 +33,7 @@ const (
 var (
 	errFrameLate  = auction.Refuse(auction.UploadTimedOut, "the rest of the frame did not arrive in time")
 	errTCPNotFirm = auction.Refuse(wholebody.ErrNoCancellations.Code,
-		"cancellations are disabled: only a listed builder can replace a bid. For bids that stand until they are beaten, run `tollgate gateway authorize --firm-bids`")
+		"cancellations are disabled: only a listed builder can replace a bid. For bids that stand until they are beaten, start the gateway with --firm-bids")
 )
 
 // serveTCP takes bids in the TCP protocol of helix and ultra sound, until ctx ends.

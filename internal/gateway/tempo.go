@@ -5,7 +5,7 @@ import "time"
 // A relay gets at least leastPatience for a verdict, however quick it has been. Healthy ones take half of overdue.
 const leastPatience, overdue = 100 * time.Millisecond, 400 * time.Millisecond
 
-// tempo notices a relay that has lost its peers, sooner than the relay can. A verdict is saved or outbid, and
+// tempo notices a relay that has lost its peers, sooner than the relay can. A verdict is any answer that takes a bid, and
 // needs a quorum. So a relay has stalled if it has bids, and has given no verdict for longer than it usually takes to save one.
 // Times are by the stream's clock.
 type tempo struct {

@@ -24,9 +24,14 @@ type parentTops struct {
 	// turns has the auctions in the order in which relays have served them, and reached has each relay's place in that.
 	turns   []auction.Hash
 	reached map[*link]int
-	// last has what each relay gave last.
-	last map[*link]builder.TopBid
+	// last has what each relay gave last in each auction.
+	last map[source]builder.TopBid
 	sent builder.TopBid
+}
+
+type source struct {
+	relay      *link
+	attributes auction.Hash
 }
 
 func rankOf(top builder.TopBid) *auction.Rank {
@@ -37,9 +42,10 @@ func (m *topMerge) take(relay *link, top builder.TopBid) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	p := m.parent(auction.Key{Slot: top.Slot, Parent: top.Parent})
-	last, heard := p.last[relay]
-	fell := heard && last.Attributes == top.Attributes && rankOf(last).Beats(rankOf(top))
-	p.last[relay] = top
+	from := source{relay, top.Attributes}
+	last, heard := p.last[from]
+	fell := heard && rankOf(last).Beats(rankOf(top))
+	p.last[from] = top
 	if best, found := p.best[top.Attributes]; !found || fell || rankOf(top).Beats(rankOf(best)) {
 		p.best[top.Attributes] = top
 	}
@@ -55,7 +61,7 @@ func (m *topMerge) parent(key auction.Key) *parentTops {
 	}
 	if m.parents[key] == nil {
 		maps.DeleteFunc(m.parents, func(other auction.Key, _ *parentTops) bool { return other.Slot+1 < key.Slot })
-		m.parents[key] = &parentTops{best: map[auction.Hash]builder.TopBid{}, reached: map[*link]int{}, last: map[*link]builder.TopBid{}}
+		m.parents[key] = &parentTops{best: map[auction.Hash]builder.TopBid{}, reached: map[*link]int{}, last: map[source]builder.TopBid{}}
 	}
 	return m.parents[key]
 }

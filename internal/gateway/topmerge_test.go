@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -26,6 +27,7 @@ func TestMergedTopBidsFallOnlyForANewAuction(t *testing.T) {
 		"a new relay has a new auction":       {"0a30 1b5 1b7", "30 5 7"},
 		"one is still on the old auction":     {"0a30 1a30 0b5 1a40 1b5", "30 5"},
 		"a backlog has a reorg and its end":   {"0a10 1a10 0b60 0a20 1b60 1b70 1a15 1a30", "10 60 20 30"},
+		"a bid is replaced between reorgs":    {"0a20 0a100 0b0 0b10 0a20 0a30", "20 100 0 10 20 30"},
 		"the relay is dialled again":          {"0a120 0x0 0a120 0x0 0b10", "120 10"},
 		"another's backlog comes late":        {"0a120 0x0 0b10 1a120", "120 10"},
 		"the only one to turn has since gone": {"0a30 1a30 0b5 0x0 1a40", "30 5 40"},
@@ -49,4 +51,18 @@ func TestMergedTopBidsFallOnlyForANewAuction(t *testing.T) {
 			assert.Equal(t, c.want, strings.Join(got, " "), name)
 		}
 	}
+}
+
+func TestAFarRelayBringsNoReplacedBidBack(t *testing.T) {
+	var got []string
+	m := topMerge{changed: func(top builder.TopBid) { got = append(got, top.Value.String()) }}
+	for _, relay := range []*link{{}, {}} {
+		m.take(relay, builder.TopBid{Value: auction.Wei(201)})
+		m.take(relay, builder.TopBid{Value: auction.Wei(102)})
+	}
+	var err error
+	if len(got) != 2 {
+		err = fmt.Errorf("the feed showed %v", got)
+	}
+	knownbug.Expect(t, "L6", err)
 }

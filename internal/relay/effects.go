@@ -101,6 +101,7 @@ func (r *Relay) perform(effect host.Effect) {
 		}
 	case headers.Vacant:
 		r.ingest.TopVacated(e.Key)
+		r.verdicts.Vacated(e.Key)
 	case delivery.Delivered:
 		go r.recordDelivery(e)
 		r.log.Info("block published", "slot", e.Bid.Key.Slot, "block", e.Bid.Rank.BlockHash.String(), "wei", e.Bid.Rank.Value.String())

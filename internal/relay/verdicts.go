@@ -26,7 +26,7 @@ func (r *Relay) recordAnswer(offer *ingest.Offer, builder string, after time.Dur
 	r.metrics.BuilderBid(builder, err)
 	r.slots.BidAnswered(offer.Trace.Key(), offer.Trace.Rank(), err)
 	r.verdicts.Answered(verdicts.Bid{
-		Trace: &offer.Trace, ParentRoot: offer.ParentRoot, Sender: offer.Sender, Listed: builder != "", Authenticated: offer.Authenticated,
+		Trace: &offer.Trace, ParentRoot: offer.ParentRoot, Sender: offer.Sender, Listed: builder != "", Authenticated: offer.Authenticated, Replaceable: offer.Sequence != 0,
 	}, after, err)
 }
 

@@ -58,6 +58,7 @@ type Bid struct {
 	Sender     string
 	// Listed is set if the co-op knows the builder, and Authenticated if the sender has proved to be it.
 	Listed, Authenticated bool
+	Replaceable           bool
 }
 
 type account struct {
@@ -127,7 +128,7 @@ func (b *Book) Answered(bid Bid, after time.Duration, err error) {
 	now, name := b.now(), b.name(refOf(bid.Trace))
 	current := b.network.SlotAt(now)
 	slot := min(bid.Trace.Slot, current+lead)
-	e := answered{entry{*bid.Trace, bid.ParentRoot, maphash.String(b.seed, bid.Sender), now.Add(-after).UnixMilli(), now.UnixMilli()}, refusalOf(err)}
+	e := answered{entry{*bid.Trace, bid.ParentRoot, maphash.String(b.seed, bid.Sender), now.Add(-after).UnixMilli(), now.UnixMilli(), bid.Replaceable}, refusalOf(err)}
 
 	b.mu.Lock()
 	defer b.mu.Unlock()

@@ -79,7 +79,7 @@ func (b *Book) find(q question, public func(auction.Key) bool) (r stream.Verdict
 		for _, e := range entries {
 			v, rank := e.verdict(), e.trace.Rank()
 			if c := contestOf(&e.entry, contests); c != nil && public(c.key) {
-				v.Ranked, v.BestAt, v.BeatenBy = true, c.ledAt(rank), c.firstAbove(rank)
+				v.Ranked, v.BestAt, v.BeatenBy = true, c.ledAt(rank), c.firstAbove(rank, e.arrived)
 			}
 			verdicts = append(verdicts, v)
 		}

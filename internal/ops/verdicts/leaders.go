@@ -17,7 +17,7 @@ type contests struct {
 	leaders int
 }
 
-// contest has the bids that were served in one auction, lowest first. These are what the top-bid feed makes public.
+// contest has the bids that were served in one auction, in order of time. These are what the top-bid feed makes public.
 type contest struct {
 	key     auction.Key
 	root    auction.Hash
@@ -27,6 +27,8 @@ type contest struct {
 type leader struct {
 	rank auction.Rank
 	at   int64
+	// firm is set if only a better bid can follow, and vacant if there is no bid.
+	firm, vacant bool
 }
 
 func (b *Book) contest(key auction.Key) (*contests, *contest) {
@@ -53,12 +55,16 @@ func (b *Book) Opened(key auction.Key, root auction.Hash) {
 
 // Leading records that a bid has become the one served.
 func (b *Book) Leading(bid *auction.Bid) {
-	next := leader{bid.Rank, b.now().UnixMilli()}
+	b.lead(bid.Key, leader{rank: bid.Rank, firm: !bid.Replaceable()})
+}
+
+func (b *Book) lead(key auction.Key, next leader) {
+	next.at = b.now().UnixMilli()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	s, c := b.contest(bid.Key)
+	s, c := b.contest(key)
 	switch last := len(c.leaders) - 1; {
-	case last >= 0 && !bid.Rank.Beats(&c.leaders[last].rank): // network time has stepped back
+	case last >= 0 && c.leaders[last].firm && !next.rank.Beats(&c.leaders[last].rank): // network time has stepped back
 	case last >= 0 && s.leaders >= maxLeaders:
 		c.leaders[last] = next
 	default:
@@ -66,6 +72,9 @@ func (b *Book) Leading(bid *auction.Bid) {
 		s.leaders++
 	}
 }
+
+// Vacated records that an auction has no bid left to serve.
+func (b *Book) Vacated(key auction.Key) { b.lead(key, leader{vacant: true}) }
 
 // contestsIn returns copies.
 func (b *Book) contestsIn(slot auction.Slot) (all []contest) {
@@ -100,10 +109,20 @@ func (c *contest) ledAt(rank auction.Rank) int64 {
 	return 0
 }
 
-func (c *contest) firstAbove(rank auction.Rank) *stream.Rival {
-	i := slices.IndexFunc(c.leaders, func(l leader) bool { return l.rank.Beats(&rank) })
-	if i < 0 {
+// firstAbove returns the first better bid to lead since a bid last did, or else since it arrived.
+func (c *contest) firstAbove(rank auction.Rank, arrived int64) *stream.Rival {
+	var first *leader
+	led := c.ledAt(rank) != 0
+	for i, l := range slices.Backward(c.leaders) {
+		if !l.vacant && l.rank.Beats(&rank) {
+			first = &c.leaders[i]
+		}
+		if l.rank == rank || !led && l.at <= arrived {
+			break
+		}
+	}
+	if first == nil {
 		return nil
 	}
-	return rivalOf(c.key, c.leaders[i].rank, c.leaders[i].at)
+	return rivalOf(c.key, first.rank, first.at)
 }

@@ -45,6 +45,8 @@ func (e *answered) verdict() stream.Verdict {
 	}
 	if e.refusal != nil {
 		v.Code, v.Detail = e.refusal.Code, e.refusal.Detail
+	} else if e.replaceable {
+		v.Code = auction.Stored
 	}
 	return v
 }

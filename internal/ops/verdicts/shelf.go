@@ -13,6 +13,7 @@ type entry struct {
 	root              auction.Hash
 	sender            uint64
 	arrived, answered int64
+	replaceable       bool
 }
 
 // answered is an entry with its refusal, which is nil for a saved bid.

@@ -1,0 +1,11 @@
+# L7: a gateway's top bid keeps a bid that was withdrawn while its relay was down
+
+**Found by** a tester (a model), on real relays and gateways.
+
+**How it showed.** The only bid was withdrawn while the only relay restarted. No empty frame followed.
+
+**Cause.** A relay that has announced no leader announces no vacancy, and the gateway keeps the last top bid.
+
+**Open.** No fix has been tried.
+
+**Test.** None yet.
