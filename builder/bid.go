@@ -98,6 +98,8 @@ type Bid struct {
 	RootSigned bool
 	// Trustless is set if the block pays the network's wallet, while Trace names the proposer: the bid type trustless-full.
 	Trustless bool
+	// Pessimistic keeps the bid from being served on the builder's collateral. Without Terms.Pessimistic, a listed builder's is answered Unavailable.
+	Pessimistic bool
 	// Sequence is zero for a firm bid. Any other ends the builder's bids with a lower one on the same slot
 	// and parent, at every relay. Unix nanoseconds will do. It needs Terms.Replacing.
 	Sequence uint64

@@ -134,6 +134,11 @@ func (c *Client) await(ctx context.Context, bid *Bid, produce producer) (Answer,
 
 func (c *Client) sendBid(bid *Bid, produce producer, answered func(Answer, error)) error {
 	offered := stream.Bid{SignedTrace: bid.Trace[:], RootSigned: bid.RootSigned, Trustless: bid.Trustless, Sequence: bid.Sequence, MakesDeltas: c.terms.Deltas}
+	// Only a listed builder, which may replace its bids, can have collateral.
+	if offered.Pessimistic = bid.Pessimistic && c.terms.Pessimistic; offered.Pessimistic != bid.Pessimistic && c.terms.Replacing {
+		go answered(Answer{Unavailable, "this relay might serve a pessimistic bid before its simulation, until it is upgraded"}, nil)
+		return nil
+	}
 	if c.terms.Roots {
 		offered.ParentRoot = bid.ParentRoot
 	}

@@ -26,6 +26,11 @@ import (
 // passes each record to script.
 func dialScripted(t *testing.T, script func(*stream.Conn, stream.Record) error) *builder.Client {
 	t.Helper()
+	return dialOn(t, "", script)
+}
+
+func dialOn(t *testing.T, terms string, script func(*stream.Conn, stream.Record) error) *builder.Client {
+	t.Helper()
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		socket, err := websocket.Accept(w, r, nil)
 		if !assert.NoError(t, err) {
@@ -35,7 +40,7 @@ func dialScripted(t *testing.T, script func(*stream.Conn, stream.Record) error) 
 		assert.NoError(t, conn.Write(ctx, stream.Challenge{}.Record()))
 		_, err = conn.Expect(ctx, stream.KindHello)
 		assert.NoError(t, err)
-		assert.NoError(t, conn.Queue(stream.Answer{Code: stream.Welcome}.Record(0)))
+		assert.NoError(t, conn.Queue(stream.Answer{Code: stream.Welcome, Detail: terms}.Record(0)))
 		_ = conn.Serve(ctx, func(record stream.Record) error { return script(conn, record) }, func() {})
 	}))
 	t.Cleanup(server.Close)
@@ -131,4 +136,16 @@ func TestTraceOfReadsASubmission(t *testing.T) {
 	pieces, err := builder.Cut("fulu", bid.SSZ())
 	require.NoError(t, err)
 	require.EqualValues(t, bid.Payload, pieces)
+}
+
+func TestAPessimisticBidGoesToNoRelayThatMightPledgeIt(t *testing.T) {
+	for terms, want := range map[string]builder.Code{"": builder.Outbid, "replacing": builder.Unavailable, "replacing pessimistic": builder.Outbid} {
+		client := dialOn(t, terms, func(conn *stream.Conn, record stream.Record) error {
+			assert.Equal(t, terms != "", stream.SplitBid(record.Body).Pessimistic)
+			return conn.Queue(stream.Answer{Code: builder.Outbid}.Record(record.ID))
+		})
+		answers := make(chan builder.Answer, 1)
+		require.NoError(t, client.Send(builder.Bid{Pessimistic: true}, func(answer builder.Answer, _ error) { answers <- answer }))
+		require.Equal(t, want, (<-answers).Code, terms)
+	}
 }

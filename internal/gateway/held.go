@@ -28,8 +28,8 @@ type heldBid struct {
 }
 
 // hold starts a bid, whose memory the caller must release.
-func (g *Gateway) hold(a *account, trustless bool) *heldBid {
-	return &heldBid{offer: offer{account: a, trustless: trustless}, memory: g.memory.Claim(a.builder.String(), nil)}
+func (g *Gateway) hold(a *account, trustless, pessimistic bool) *heldBid {
+	return &heldBid{offer: offer{account: a, trustless: trustless, pessimistic: pessimistic}, memory: g.memory.Claim(a.builder.String(), nil)}
 }
 
 func (b *heldBid) claim(bytes int) error { return b.memory.Renew(web.Builder, heldOverhead+bytes) }
@@ -64,7 +64,7 @@ func (b *heldBid) onDemand(produce func() (payload.Payload, error)) {
 
 // submitDehydrated reads the rest of a body that Open has begun, and takes the bid to its answer.
 func (b *bid) submitDehydrated(ctx context.Context, w wish) error {
-	held := b.gateway.hold(b.account, b.Trustless)
+	held := b.gateway.hold(b.account, b.Trustless, b.Pessimistic)
 	defer held.memory.Release()
 	dehydrated, err := b.readDehydrated(ctx)
 	if err != nil {

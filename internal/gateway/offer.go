@@ -12,9 +12,9 @@ import (
 
 // offer is a bid on its way to the relays, whatever form it came in.
 type offer struct {
-	account   *account
-	trace     eth.SignedTrace
-	trustless bool
+	account                *account
+	trace                  eth.SignedTrace
+	trustless, pessimistic bool
 	// sequence is zero for a firm bid.
 	sequence uint64
 	pieces   func() ([]payload.Piece, error)
@@ -26,6 +26,7 @@ func (o *offer) forward(ctx context.Context) error {
 	signed := o.trace.Encoded()
 	return o.account.forward(ctx, builder.Bid{
 		Trace: signed.Trace, ParentRoot: signed.ParentRoot, RootSigned: signed.ParentRoot != auction.Hash{}, Trustless: o.trustless, Sequence: o.sequence, Pieces: o.pieces,
+		Pessimistic: o.pessimistic,
 	}, func() bool { return o.unread == nil || !o.unread.Load() })
 }
 

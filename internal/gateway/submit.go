@@ -82,7 +82,7 @@ func (b *bid) submit(r *http.Request) (err error) {
 	if wholebody.IsDehydrated(r) {
 		return b.submitDehydrated(ctx, w)
 	}
-	o := &offer{account: b.account, trace: b.Trace, trustless: b.Trustless, pieces: b.pieces, unread: &b.unread}
+	o := &offer{account: b.account, trace: b.Trace, trustless: b.Trustless, pessimistic: b.Pessimistic, pieces: b.pieces, unread: &b.unread}
 	if err := b.gateway.obey(ctx, o, w); err != nil {
 		return err
 	}

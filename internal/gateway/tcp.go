@@ -109,7 +109,7 @@ func (s *tcpSession) next(ctx, connected context.Context) (tcpbids.Header, error
 	}
 	start := time.Now()
 	trustless, refusal := header.IsTrustless()
-	b := s.gateway.hold(s.account, trustless)
+	b := s.gateway.hold(s.account, trustless, header.Flags&tcpbids.Pessimistic != 0)
 	if refusal == nil {
 		refusal = b.claim(size)
 	}

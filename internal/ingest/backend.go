@@ -77,6 +77,8 @@ type Offer struct {
 	Network uint64
 	// Trustless is set for a trustless-full bid. The backend names the wallet in Trace.
 	Trustless bool
+	// Pessimistic is set if the bid must not stand on its builder's collateral.
+	Pessimistic bool
 	// Authenticated is set if the sender has proved that it is the builder.
 	Authenticated bool
 	// MakesDeltas is set if the sender codes its access lists itself, when that gains anything.

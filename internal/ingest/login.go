@@ -69,7 +69,7 @@ func (a *API) terms(builder auction.PublicKey, listed bool) string {
 			forks[name] = auction.Slot(epoch * network.SlotsPerEpoch)
 		}
 	}
-	return stream.Terms{Blobs: listed, Deltas: listed, Transactions: listed, FirmBids: listed && a.backend.ConsentsToFirmBids(builder), Roots: true, Replacing: listed, Forks: forks}.String()
+	return stream.Terms{Blobs: listed, Deltas: listed, Transactions: listed, FirmBids: listed && a.backend.ConsentsToFirmBids(builder), Roots: true, Replacing: listed, Pessimistic: true, Forks: forks}.String()
 }
 
 // seat counts a listed builder's stream against its key, and a stranger's against its address.

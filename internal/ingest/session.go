@@ -161,7 +161,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	}
 	s.batch = append(s.batch, &Offer{
 		Trace: trace, ParentRoot: offered.ParentRoot, Trustless: offered.Trustless, Sender: s.sender, Network: s.network, Authenticated: true, Sequence: offered.Sequence,
-		MakesDeltas: offered.MakesDeltas,
+		MakesDeltas: offered.MakesDeltas, Pessimistic: offered.Pessimistic,
 		Fetch: func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {
 			ctx, cancel := silence.Watch(ctx, s.chunks.Load, func() bool { return s.api.sessions.waitsElsewhere(s, bid) })
 			defer cancel()

@@ -27,22 +27,48 @@ func (r *Relay) takeLien(job collateral.Lien) {
 	r.driver.step(node.Liened{Lien: job, Synced: synced, SinceRefill: r.builders.SinceRefill()})
 }
 
-func (r *Relay) rerun(job collateral.Rerun) {
-	if r.simulator == nil || !r.builders.AwaitsVerdict(job.Bid.Pledge()) {
-		return
+func (r *Relay) liens() (inForce []auction.Pledge) {
+	if r.started.Load() {
+		r.builders.Read(func(book *trust.Book) { inForce = book.Liens() })
 	}
-	bid, pieces, err := r.store.Get(job.Bid.Ref())
+	return inForce
+}
+
+func (r *Relay) inquire(q collateral.Inquiry) {
+	valid, staged, err := savedBids{r}.find(q.Slot, q.Rank.BlockHash)
+	if err != nil {
+		r.log.Warn("could not search for a block that was sold on collateral", "slot", q.Slot, "error", err)
+	}
+	for _, finding := range q.Conclude(collateral.Evidence{Valid: valid, Staged: staged, Paid: r.hasPaid, AwaitsVerdict: r.builders.AwaitsVerdict, Simulate: r.rerun}) {
+		r.perform(finding)
+	}
+}
+
+func (r *Relay) hasPaid(bid *auction.Bid) bool {
+	_, pieces, unread := r.store.Get(bid.Ref())
+	header, err := eth.ParseHeader(bid)
+	if r.simulator == nil || cmp.Or(unread, err) != nil {
+		return false
+	}
+	payment, err := r.network.PaymentOf(header.Fork, pieces)
+	return err == nil && r.simulator.Succeeded(context.Background(), payment, bid.Rank.BlockHash)
+}
+
+func (r *Relay) rerun(bid *auction.Bid, parentRoot auction.Hash) *auction.Refusal {
+	if r.simulator == nil {
+		return auction.Refuse(auction.Unavailable, "this relay has no simulator")
+	}
+	_, pieces, err := r.store.Get(bid.Ref())
+	if err == nil && parentRoot == (auction.Hash{}) {
+		parentRoot, err = r.beacon.RootBefore(context.Background(), bid.Key.Slot)
+	}
 	if err == nil {
-		err = r.validation.Rerun(context.Background(), bid, pieces, eth.ParentRootOf(job.Opening))
+		err = r.validation.Rerun(context.Background(), bid, pieces, parentRoot)
 	}
-	switch refusal := asRefusal(err); {
-	case err == nil:
-		r.recordDecision(trust.Discharge(job.Bid.Pledge()), false)
-	case refusal.Code != auction.SimulationFailed:
-		r.log.Warn("a block that was sold on collateral still has no verdict", "slot", job.Bid.Key.Slot, "error", err)
-	case r.builders.AwaitsVerdict(job.Bid.Pledge()): // its builder may have been reinstated meanwhile
-		r.forfeit(collateral.Forfeit{Bid: bid, Verdict: refusal.Detail})
+	if err != nil {
+		r.log.Warn("a block that was sold on collateral has not passed", "slot", bid.Key.Slot, "error", err)
 	}
+	return asRefusal(err)
 }
 
 func (r *Relay) forfeit(e collateral.Forfeit) {
@@ -51,7 +77,7 @@ func (r *Relay) forfeit(e collateral.Forfeit) {
 	if header, err := eth.ParseHeader(bid); err == nil {
 		signed = fmt.Sprintf("%#x", new(header.Trace()).Append(nil))
 	}
-	r.builders.Forfeit(trust.ForfeitFor(bid.Pledge(), signed, fmt.Sprintf("%.200s (at %s)", e.Verdict, r.setup.Self.Name)))
+	r.builders.Forfeit(trust.ForfeitFor(bid.Pledge(), signed, trust.VerdictAt(r.setup.Self.Name, e.Verdict)))
 }
 
 // answerInvalid tells a builder that its block has failed only once any forfeit is sure to outlast this relay.

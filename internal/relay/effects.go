@@ -54,8 +54,10 @@ func (r *Relay) perform(effect host.Effect) {
 		go r.takeLien(e)
 	case collateral.Discharge:
 		go r.recordDecision(trust.Discharge(e.Pledge), false)
-	case collateral.Rerun:
-		go r.rerun(e)
+	case collateral.Inquiry:
+		go r.inquire(e)
+	case collateral.Import:
+		go r.recordDecision(trust.Import(e.Pledge), false)
 	case collateral.Forfeit:
 		r.forfeit(e)
 	case delivery.Lookup:

@@ -51,6 +51,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 			TablesWhole:     r.tablesWhole,
 			Covers:          r.covers,
 			Lodged:          r.lodged,
+			Liens:           r.liens,
 			Barred:          r.barred,
 			HasBuilderKey:   func() bool { return r.rosterFile.Load().CheckBuilderKey(r.setup.BuilderKey) == nil },
 			BytesPerSecond:  r.setup.Relay.BulkMbit * 1_000_000 / 8 / bulkShare,

@@ -12,4 +12,4 @@ It also gives a failed payment the verdict that it lacked, so the debt is shown.
 
 **A mistake.** The first draft ran any copy on disk with the lien's rank. A stranger can replay a trace with bad blobs, and that copy's failure would have been charged to the builder. Only the bid that was pledged is run.
 
-**What is left.** A voter that restarts forgets which copy that was, and tries end when the slot leaves the window. The hold then says, truly, that there is no verdict.
+**What that left.** A voter that restarted forgot which copy that was, and tries ended when the slot left the window. See [H4](h4-hold-after-restarts.md).

@@ -6,4 +6,5 @@ A tester (a model) found this on eb72a14f, with unchanged relays and mock nodes.
 - **Cause:** The simulator's verdict could beat the relay's own check of the unsigned blobs.
 - **Fix:** A verdict counts only once the payload is whole and its blobs have passed. [M5](m5-debt-for-valid-block.md) ends the false debts that are stored.
 - **Test:** `TestForgedBlobsAreNotTheSimulatorsToJudge`.
-- **Cost:** A refusal waits for the blobs' check. A hold that v0.6.0 stored still needs `reinstate`.
+- **Cost:** A refusal waits for the blobs' check.
+- **Stored holds:** A relay that starts ends the forfeits that v0.6.0 took for blobs. `TestAForfeitForBlobsThatNobodyCheckedIsEnded` shows that.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/attestantio/go-eth2-client/spec/phase0"
@@ -34,6 +36,20 @@ func (c *Client) ParentGasLimit(ctx context.Context, attributes *eth.Attributes)
 			return limit, err
 		}
 	}
+}
+
+// RootBefore returns the root of the chain's last block before a slot.
+func (c *Client) RootBefore(ctx context.Context, slot auction.Slot) (auction.Hash, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return firstAnswer(ctx, c, func(n *node, ctx context.Context) (auction.Hash, error) {
+		for back := range min(slot, auction.Slot(c.network.SlotsPerEpoch)) {
+			if h, err := n.header(ctx, fmt.Sprint(slot-1-back)); !hasStatus(err, http.StatusNotFound) {
+				return h.root, err
+			}
+		}
+		return auction.Hash{}, errNoBlock
+	})
 }
 
 // noteNamed tells the feeds whether an auction's root holds its parent hash.

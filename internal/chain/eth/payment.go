@@ -61,6 +61,15 @@ func (n *Network) CheckPaymentTo(wallet Address, fork Fork, p payload.Payload) e
 	return nil
 }
 
+// PaymentOf returns the hash of the transaction with which a block passes CheckPayment.
+func (n *Network) PaymentOf(fork Fork, p payload.Payload) (auction.Hash, error) {
+	b, err := submission.Sort(fork, p)
+	if err := cmp.Or(err, n.CheckPayment(fork, p)); err != nil {
+		return auction.Hash{}, err
+	}
+	return auction.Hash(lastTransaction(b).Hash()), nil
+}
+
 // InvitesRebids reports whether a block from before Gloas ends by sending its proposer another amount than it bids.
 // It can then be bid at either, and the proposer's signature will not say which was taken.
 func InvitesRebids(fork Fork, trace *SignedTrace, p payload.Payload) bool {

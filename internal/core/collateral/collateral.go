@@ -9,7 +9,7 @@
 //   - a voter that has held a builder's pledge for a later slot takes no new lien on it.
 //
 // Releasing and storing each need a quorum, and any two quorums share a voter. So after one unproved block
-// has been released, no other is until that has been proved (settle.go) or an operator has reinstated the builder.
+// has been released, no other is until that has been proved (settle.go, inquiry.go) or an operator has reinstated the builder.
 // A voter that is new or has lost its disk has its list refilled first, and a lien that the refill may have missed goes to a quorum.
 package collateral
 
@@ -30,6 +30,8 @@ type Node interface {
 	// Covers reports whether this relay's list of builders lets a bid stand on collateral.
 	Covers(*auction.Rank) bool
 	Lodged(*auction.Rank) trust.Lodging
+	// Liens returns those in force on that list, whoever took them.
+	Liens() []auction.Pledge
 	// Whole reports whether that list has every lien that this voter must answer for.
 	Whole() bool
 	// MakesWay reports whether a successor to the roster has been accepted.
@@ -56,6 +58,9 @@ type Keeper struct {
 	node   Node
 
 	liens []*lien
+	// inquiries has one for each lien on the list, as of listedAt.
+	inquiries map[auction.Pledge]inquiry
+	listedAt  time.Duration
 	// untaken is the slot from which on this run has taken no pledge.
 	untaken auction.Slot
 	// toppedAt has when each pledged step was first seen at the top of its lane, or last withdrawn.
@@ -64,7 +69,7 @@ type Keeper struct {
 
 // New returns a keeper that knows of no pledge.
 func New(h *host.Host, w *window.Window, node Node) *Keeper {
-	return &Keeper{Host: h, window: w, node: node, toppedAt: map[*auction.Bid]time.Duration{}}
+	return &Keeper{Host: h, window: w, node: node, inquiries: map[auction.Pledge]inquiry{}, toppedAt: map[*auction.Bid]time.Duration{}}
 }
 
 // Takes reports whether this relay may pledge a bid, or hold one that is pledged, and if so notes that it has.
@@ -141,6 +146,7 @@ func hasPledge(a *window.Auction, builder auction.PublicKey) bool {
 func (k *Keeper) Tick() {
 	k.withdrawOverdue()
 	k.settleLiens()
+	k.inquire()
 }
 
 // Forget drops what concerns the slots that have left the window.

@@ -37,7 +37,7 @@ type lien struct {
 	claim *message.Claim
 	held  []heldClaim
 
-	rerunAt, askAt time.Duration
+	askAt time.Duration
 }
 
 type heldClaim struct {
@@ -72,7 +72,7 @@ func (k *Keeper) lienFor(pledge auction.Pledge, claim *message.Claim) *lien {
 	if at := slices.IndexFunc(k.liens, func(l *lien) bool { return l.Pledge == pledge }); at >= 0 {
 		return k.liens[at]
 	}
-	l := &lien{Pledge: pledge, claim: claim, rerunAt: k.Now + rerunAfter}
+	l := &lien{Pledge: pledge, claim: claim}
 	later := func(a *window.Auction) bool { return a.Key.Slot > pledge.Slot && hasPledge(a, pledge.Rank.Builder) }
 	switch {
 	case k.isNeedless(l):

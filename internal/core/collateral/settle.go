@@ -7,20 +7,10 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
-// A lien's block is run again after rerunAfter, and then once a slot, so that simulators are asked while few bids come.
-const rerunAfter = 2 * Patience
-
 // Discharge is an effect: the block has proved good or can never be released, so any relay's lien for it ends.
 type Discharge struct{ auction.Pledge }
 
-// Rerun is an effect: the relay that pledged a sold block may have died with its verdict. If the list of builders has none and
-// the disk has the bid, it is simulated. A pass is recorded as a Discharge is, and a failure as a Forfeit.
-type Rerun struct {
-	Bid     *auction.Bid
-	Opening auction.Opening
-}
-
-// settleLiens ends those that are no longer needed, and seeks word of the rest.
+// settleLiens ends those of this run that are no longer needed, and seeks word of the rest.
 func (k *Keeper) settleLiens() {
 	for _, l := range k.liens {
 		switch {
@@ -29,7 +19,6 @@ func (k *Keeper) settleLiens() {
 			k.discharge(l)
 			k.letGo(l)
 		case !k.node.Covers(&l.Rank): // or else another relay has ended it
-			k.rerun(l)
 			k.askWhoWon(l)
 		}
 	}
@@ -44,7 +33,7 @@ func (k *Keeper) isNeedless(l *lien) bool { return k.isProved(l) || k.hasLost(l)
 
 // isProved takes an import for proof only from Gloas on. Until then a block can be valid though its payment failed.
 func (k *Keeper) isProved(l *lien) bool {
-	passed := func(r *window.Record) bool { return !r.Bid.Pledged && !l.Rank.Beats(&r.Bid.Rank) }
+	passed := func(r *window.Record) bool { return !r.Bid.Pledged && answersFor(r.Bid, l.Pledge) }
 	return slices.ContainsFunc(k.window.RecordsOf(l.Slot, l.Rank.BlockHash), passed) || k.PayloadDue(l.Slot) > 0 && k.node.Imported(l.claim)
 }
 
@@ -60,19 +49,5 @@ func (k *Keeper) askWhoWon(l *lien) {
 		probe := *l.claim
 		probe.Probe, l.askAt = true, k.After(Patience)
 		k.Broadcast(k.Roster.AllVoters(), &probe)
-	}
-}
-
-// rerun names the very bid that was pledged. Anybody could have had its trace staged with bad blobs.
-func (k *Keeper) rerun(l *lien) {
-	if !k.Due(l.rerunAt) {
-		return
-	}
-	l.rerunAt = k.After(max(k.SlotDuration, rerunAfter))
-	for _, r := range k.window.RecordsOf(l.Slot, l.Rank.BlockHash) {
-		if a := k.window.Find(r.Bid.Key); r.Bid.Pledged && r.Bid.Rank == l.Rank && a.IsOpen() {
-			k.Emit(Rerun{Bid: r.Bid, Opening: *a.Opening})
-			return
-		}
 	}
 }

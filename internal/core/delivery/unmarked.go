@@ -51,6 +51,9 @@ func (d *Deliverer) unmarkedSales(r *recording) []replica {
 	if !fits(best.bid) && len(s.bids) > 0 { // a cap has cut the value
 		return nil
 	}
+	if s.wasWithdrawn(best.bid) && !r.worth.Has(best.bid.Rank.Value) { // it may have failed, and nothing says that it was signed
+		return nil
+	}
 	return slices.DeleteFunc(slices.Clone(s.copies), func(held replica) bool { return compare(held, best) != 0 })
 }
 

@@ -23,6 +23,13 @@ func (v forCollateral) Lodged(rank *auction.Rank) trust.Lodging {
 	return v.n.config.Lodged(rank)
 }
 
+func (v forCollateral) Liens() []auction.Pledge {
+	if v.n.config.Liens == nil {
+		return nil
+	}
+	return v.n.config.Liens()
+}
+
 func (v forCollateral) RanSinceOpening(slot auction.Slot) bool {
 	return v.n.delivery.RanSinceOpening(slot)
 }

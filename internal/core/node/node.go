@@ -51,6 +51,8 @@ type Config struct {
 	Covers func(*auction.Rank) bool
 	// Lodged must be set with it: see delivery.Deliverer.
 	Lodged func(*auction.Rank) trust.Lodging
+	// Liens must be too. It returns those in force.
+	Liens func() []auction.Pledge
 	// CloseAt, if set, is how long after its slot starts an auction takes bids.
 	CloseAt *time.Duration
 	// BytesPerSecond is how fast payloads are expected to travel, which sets the patience for them.

@@ -127,11 +127,14 @@ func (s Standing) Admit(value auction.Value, simulated bool) *auction.Refusal {
 type Book struct {
 	pages      map[auction.PublicKey]*page
 	mostLodged map[auction.PublicKey]auction.Value
+	// liens are those in force.
+	liens []auction.Pledge
 }
 
 type page struct {
-	versions map[Decision]uint32
-	standing Standing
+	// inForce is the part of versions that stands, which stays small as the rest grows.
+	versions, inForce map[Decision]uint32
+	standing          Standing
 }
 
 // Merge takes in entries, and returns those that were news.
@@ -144,22 +147,25 @@ func (b *Book) Merge(entries ...Entry) (news []Entry) {
 			b.pages, b.mostLodged = map[auction.PublicKey]*page{}, map[auction.PublicKey]auction.Value{}
 		}
 		b.noteLodged(e.Decision)
+		b.noteLien(e)
 		if b.pages[e.Builder] == nil {
-			b.pages[e.Builder] = &page{versions: map[Decision]uint32{}}
+			b.pages[e.Builder] = &page{versions: map[Decision]uint32{}, inForce: map[Decision]uint32{}}
 		}
 		p := b.pages[e.Builder]
+		if p.inForce[e.Decision] = e.Version; !e.InForce() {
+			delete(p.inForce, e.Decision)
+		}
 		if p.versions[e.Decision], news = e.Version, append(news, e); e.Kind != Sighting {
-			p.standing = standingOf(p.versions)
+			p.standing = standingOf(p.inForce)
 		}
 	}
 	return news
 }
 
-func standingOf(versions map[Decision]uint32) (s Standing) {
+func standingOf(inForce map[Decision]uint32) (s Standing) {
 	removed := false
-	for d, version := range versions {
+	for d := range inForce {
 		switch {
-		case !(Entry{d, version}).InForce():
 		case d.Kind == Removal:
 			removed = true
 		case d.Kind == Block:
@@ -229,9 +235,9 @@ func (b *Book) Entries() (entries []Entry) {
 
 // InForce returns a builder's decisions of one kind that stand, in no order.
 func (b *Book) InForce(builder auction.PublicKey, kind Kind) (entries []Entry) {
-	for d, version := range b.versions(builder) {
-		if e := (Entry{d, version}); d.Kind == kind && e.InForce() {
-			entries = append(entries, e)
+	for d, version := range cmp.Or(b.pages[builder], new(page)).inForce {
+		if d.Kind == kind {
+			entries = append(entries, Entry{d, version})
 		}
 	}
 	return entries

@@ -62,6 +62,19 @@ func (b *Book) noteLodged(d Decision) {
 	}
 }
 
+func (b *Book) noteLien(e Entry) {
+	if p := (auction.Pledge{Slot: e.Evidence.Slot, Rank: auction.Rank{Value: e.Evidence.Value, BlockHash: e.Evidence.BlockHash, Builder: e.Builder}}); e.Decision == decisionOn(Lien, p) {
+		if b.liens = slices.DeleteFunc(b.liens, func(held auction.Pledge) bool { return held == p }); e.InForce() {
+			b.liens = append(b.liens, p)
+		}
+	}
+}
+
+// Liens returns those in force, in order.
+func (b *Book) Liens() []auction.Pledge {
+	return slices.SortedFunc(slices.Values(b.liens), func(x, y auction.Pledge) int { return cmp.Or(cmp.Compare(x.Slot, y.Slot), x.Rank.Compare(&y.Rank)) })
+}
+
 func decisionOn(kind Kind, p auction.Pledge) Decision {
 	return Decision{Builder: p.Rank.Builder, Kind: kind, Evidence: Evidence{Slot: p.Slot, BlockHash: p.Rank.BlockHash, Value: p.Rank.Value}}
 }
@@ -71,6 +84,14 @@ func LienOn(p auction.Pledge) Entry { return Entry{decisionOn(Lien, p), 1} }
 
 // Discharge ends a lien, even one that comes later.
 func Discharge(p auction.Pledge) Entry { return Entry{decisionOn(Lien, p), 2} }
+
+// Import says that a beacon node has executed a lien's block. It has the form of an ended lien, which every release can store.
+func Import(p auction.Pledge) Entry { return Entry{importOf(decisionOn(Lien, p)), 2} }
+
+func importOf(lien Decision) Decision {
+	lien.Note = "its block was imported"
+	return lien
+}
 
 // ForfeitFor returns the entry for a pledged bid that has failed.
 func ForfeitFor(p auction.Pledge, signedTrace, verdict string) Entry {
@@ -123,7 +144,8 @@ func (b *Book) leastSold(builder auction.PublicKey, sold Evidence) Evidence {
 }
 
 func (b *Book) hasFailed(builder auction.PublicKey, sold Evidence) bool {
-	return slices.ContainsFunc(b.InForce(builder, Forfeit), func(e Entry) bool { return e.condemns(sold) })
+	imported := b.versions(builder)[importOf(Decision{Builder: builder, Kind: Lien, Evidence: sold})] > 0
+	return slices.ContainsFunc(b.InForce(builder, Forfeit), func(e Entry) bool { return e.condemns(sold, imported) })
 }
 
 // AwaitsVerdict reports whether a pledge has a lien, and its block is not known to have failed.

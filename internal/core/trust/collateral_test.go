@@ -58,3 +58,23 @@ func TestTheRefusalOfABannedBuildersBidIsFinalOnlyIfThatIsFirm(t *testing.T) {
 	require.Equal(t, auction.BuilderNotAllowed, Standing{Blocked: true}.Serve(&auction.Bid{}).Code)
 	require.Equal(t, auction.Unavailable, Standing{Blocked: true}.Serve(&auction.Bid{Sequence: 1}).Code)
 }
+
+func TestOnlyAVerdictOnItsPaymentMakesADebtOfAnImportedBlock(t *testing.T) {
+	sold := auction.Pledge{Rank: auction.Rank{Value: auction.Wei(131)}}
+	for verdict, owed := range map[string]bool{"sender is sanctioned": false, "mismatched block state root": false, "could not verify proposer payment": true} {
+		var b Book
+		b.Merge(LienOn(sold), ForfeitFor(sold, "", verdict), Import(sold))
+		require.Equal(t, owed, b.Debts(sold.Rank.Builder)[0].Proved, verdict)
+		require.Equal(t, []auction.Pledge{sold}, b.Liens())
+	}
+}
+
+func TestAForfeitForBlobsThatNobodyCheckedIsEnded(t *testing.T) {
+	const blobs = "simulation failed: invalid blobs bundle"
+	for note, stands := range map[string]bool{blobs + " (at a1)": false, VerdictAt("a1", blobs): true, "nonce too low (at a1)": true} {
+		var b Book
+		b.Merge(ForfeitFor(auction.Pledge{}, "", note))
+		b.Merge(b.Unfounded()...)
+		require.Equal(t, stands, b.Standing(auction.PublicKey{}).Encumbered, note)
+	}
+}

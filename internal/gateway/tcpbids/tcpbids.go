@@ -64,7 +64,7 @@ const (
 	DehydratedV1 Flags = 1 << iota
 	Adjustments
 	Zstd
-	_ // pessimistic, which every bid is here
+	Pessimistic
 	DehydratedV2
 	MergingV2
 	TrustlessFull

@@ -18,10 +18,12 @@ type Bid struct {
 	Sequence uint64
 	// MakesDeltas spares the relay from looking for a delta in an upload that is none.
 	MakesDeltas bool
+	// Pessimistic keeps the bid off its builder's collateral.
+	Pessimistic bool
 }
 
 // A byte of flags follows the root, unless none is set.
-const rootSignedFlag, trustlessFlag, makesDeltasFlag, replaceableFlag = 1, 2, 4, 8
+const rootSignedFlag, trustlessFlag, makesDeltasFlag, replaceableFlag, pessimisticFlag = 1, 2, 4, 8, 16
 
 // Record encodes the bid, which has yet to be given its ID.
 func (b Bid) Record() Record {
@@ -34,6 +36,9 @@ func (b Bid) Record() Record {
 	}
 	if b.MakesDeltas {
 		flags |= makesDeltasFlag
+	}
+	if b.Pessimistic {
+		flags |= pessimisticFlag
 	}
 	if b.Sequence != 0 {
 		return Record{Kind: KindBid, Body: slices.Concat(b.SignedTrace, b.ParentRoot[:], order.AppendUint64([]byte{flags | replaceableFlag}, b.Sequence))}
@@ -53,9 +58,9 @@ func SplitBid(body []byte) Bid {
 	var flags byte
 	var sequence uint64
 	switch {
-	case len(body) == flagsAt+1 && body[flagsAt] < replaceableFlag:
+	case len(body) == flagsAt+1 && body[flagsAt]&^pessimisticFlag < replaceableFlag:
 		flags = body[flagsAt]
-	case len(body) == flagsAt+1+8 && body[flagsAt]/replaceableFlag == 1:
+	case len(body) == flagsAt+1+8 && (body[flagsAt]&^pessimisticFlag)/replaceableFlag == 1:
 		if flags, sequence = body[flagsAt], order.Uint64(body[flagsAt+1:]); sequence == 0 || sequence > auction.MaxSequence {
 			return Bid{SignedTrace: body}
 		}
@@ -65,5 +70,6 @@ func SplitBid(body []byte) Bid {
 	return Bid{
 		SignedTrace: body[:submission.SignedTraceSize], ParentRoot: auction.Hash(body[submission.SignedTraceSize:]),
 		RootSigned: flags&rootSignedFlag != 0, Trustless: flags&trustlessFlag != 0, Sequence: sequence, MakesDeltas: flags&makesDeltasFlag != 0,
+		Pessimistic: flags&pessimisticFlag != 0,
 	}
 }

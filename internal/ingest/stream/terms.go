@@ -27,6 +27,8 @@ type Terms struct {
 	Transactions bool
 	// Replacing lets a bid have a sequence.
 	Replacing bool
+	// Pessimistic lets a bid ask not to be served before it has been simulated.
+	Pessimistic bool
 	// Forks has the first slot of each scheduled fork, by name.
 	Forks map[string]auction.Slot
 }
@@ -37,7 +39,10 @@ type termSwitch struct {
 }
 
 func (t *Terms) switches() []termSwitch {
-	return []termSwitch{{"blobs", &t.Blobs}, {"firm-bids", &t.FirmBids}, {"roots", &t.Roots}, {"deltas", &t.Deltas}, {"transactions", &t.Transactions}, {"replacing", &t.Replacing}}
+	return []termSwitch{
+		{"blobs", &t.Blobs}, {"firm-bids", &t.FirmBids}, {"roots", &t.Roots}, {"deltas", &t.Deltas}, {"transactions", &t.Transactions}, {"replacing", &t.Replacing},
+		{"pessimistic", &t.Pessimistic},
+	}
 }
 
 // String encodes the terms as words, such as "blobs electra=0 fulu=64".

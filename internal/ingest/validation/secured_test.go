@@ -46,3 +46,14 @@ func TestForgedBlobsAreNotTheSimulatorsToJudge(t *testing.T) {
 	_, err := w.run(t, submit(body), nil)
 	require.ErrorContains(t, err, "invalid KZG proof")
 }
+
+func TestAPessimisticBidNeverStandsOnCollateral(t *testing.T) {
+	for _, pessimistic := range []bool{false, true} {
+		w := newWorld(t)
+		w.launched, w.pessimistic = false, pessimistic
+		w.Covers, w.Simulate = func(*auction.Rank) bool { return true }, func(context.Context, blocksim.Block) error { return nil }
+		upload, err := w.run(t, submit(ethtest.NewBody(eth.Fulu, 1, 5000, 0)), nil)
+		require.NoError(t, err)
+		require.Equal(t, !pessimistic, upload.Secured)
+	}
+}

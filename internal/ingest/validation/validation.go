@@ -139,7 +139,7 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 	// Any other bid is kept only once it is valid, so that refused bytes push nothing out of memory.
 	staged := job.Launched && (len(unproven) > 0 || p.Simulate != nil || rest.pending())
 	upload.Bid = upload.Bid.Marked(eth.InvitesRebids(fork, trace, pieces))
-	upload.Secured = p.isSecured(trace, registration, fork, pieces)
+	upload.Secured = !job.Offer.Pessimistic && p.isSecured(trace, registration, fork, pieces)
 	if staged {
 		upload.NewBytes = p.Payloads.Add(upload.Bid, carried)
 		ctx = job.stage(ctx, upload, len(unproven) > 0 || rest.pending())

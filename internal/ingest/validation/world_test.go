@@ -41,7 +41,8 @@ var (
 type world struct {
 	*Pipeline
 	// launched says whether its bids have the region's grant.
-	launched bool
+	launched    bool
+	pessimistic bool
 	// sender is their address.
 	sender string
 	// queued is how long they have waited for their turn.
@@ -96,7 +97,7 @@ func (w *world) run(t *testing.T, s ethtest.Submission, beforeLastByte func()) (
 		return s.Payload, nil
 	}
 	job := Job{
-		Offer: &ingest.Offer{Trace: s.Trace, Sender: w.sender, Authenticated: true, Fetch: fetch}, Received: func() {}, Arrived: time.Now().Add(-w.queued),
+		Offer: &ingest.Offer{Trace: s.Trace, Sender: w.sender, Authenticated: true, Pessimistic: w.pessimistic, Fetch: fetch}, Received: func() {}, Arrived: time.Now().Add(-w.queued),
 		Left: func(bytes int) { w.left += bytes }, Staged: func(upload replication.Upload) { w.staged = append(w.staged, upload); w.onStaged() },
 	}
 	if w.launched {

@@ -42,6 +42,11 @@ func IsDehydrated(r *http.Request) bool {
 	return r.Header.Values(HydrateHeader) != nil || strings.EqualFold(r.Header.Get("X-Submission-Type"), "dehydrated")
 }
 
+func isPessimistic(r *http.Request) bool {
+	wish, _ := strconv.ParseBool(r.Header.Get("X-Pessimistic")) // helix too takes any other text for no
+	return wish
+}
+
 // ExpectsCancellations reports whether the sender may think that a later bid will replace this one.
 func ExpectsCancellations(r *http.Request) bool {
 	wish := r.URL.Query().Get("cancellations")

@@ -57,6 +57,8 @@ type Bid struct {
 	Trace eth.SignedTrace
 	// Trustless is set for a trustless-full bid.
 	Trustless bool
+	// Pessimistic is set if it must not stand on its builder's collateral.
+	Pessimistic bool
 
 	request *http.Request
 	body    *web.Body
@@ -72,7 +74,7 @@ func Open(r *http.Request, body *web.Body, mux *web.Mux) (*Bid, error) {
 	if err := cmp.Or(body.Open(MaxSSZBytes(IsDehydrated(r)), MaxJSONBytes), err); err != nil {
 		return nil, err
 	}
-	b := &Bid{Trustless: trustless, request: r, body: body}
+	b := &Bid{Trustless: trustless, Pessimistic: isPessimistic(r), request: r, body: body}
 	return b, b.readTrace(mux)
 }
 

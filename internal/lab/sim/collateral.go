@@ -182,22 +182,18 @@ func (p *process) discharge(e collateral.Discharge) {
 	}
 }
 
-func (p *process) rerun(e collateral.Rerun) {
-	w, b := p.world, p.world.ledger.find(e.Bid)
-	if !p.disk.has(b) || !p.book.AwaitsVerdict(e.Bid.Pledge()) {
-		return
+// inquire has no receipts to go by, so that no hold's end rests on them.
+func (p *process) inquire(q collateral.Inquiry) {
+	w := p.world
+	e := collateral.Evidence{Paid: func(*auction.Bid) bool { return false }, AwaitsVerdict: p.book.AwaitsVerdict}
+	e.Valid, e.Staged = p.copiesOf(q.Slot, q.Rank.BlockHash)
+	e.Simulate = func(b *auction.Bid, _ auction.Hash) *auction.Refusal {
+		w.count("collateral: a sold block is run again")
+		return w.ledger.find(b).flaw
 	}
-	w.count("collateral: a sold block is run again")
-	w.after(100*ms, func() {
-		p.run(func() {
-			switch b.flaw {
-			case nil:
-				p.discharge(collateral.Discharge{Pledge: e.Bid.Pledge()})
-			case reverts:
-				p.forfeit(collateral.Forfeit{Bid: e.Bid, Verdict: reverts.Detail})
-			}
-		})
-	})
+	for _, finding := range q.Conclude(e) {
+		p.perform(finding)
+	}
 }
 
 func (p *process) forfeit(e collateral.Forfeit) {

@@ -203,17 +203,22 @@ func (p *process) lookUp(lookup delivery.Lookup) {
 		return
 	}
 	found := node.LookedUp{Lookup: lookup}
-	for _, b := range p.world.ledger.byBlock[lookup.BlockHash] {
-		if b.Key.Slot == lookup.Slot && p.disk.holds(b) {
-			found.OnDisk = append(found.OnDisk, &b.Bid)
-		} else if b.Key.Slot == lookup.Slot && p.disk.has(b) {
-			found.Staged = append(found.Staged, &b.Bid)
-		}
-	}
+	found.OnDisk, found.Staged = p.copiesOf(lookup.Slot, lookup.BlockHash)
 	if row := p.deliveredRow(lookup); row != nil {
 		found.Delivered = row.ID
 	}
 	p.stepAfter(p.diskTime(ms/4), found)
+}
+
+func (p *process) copiesOf(slot auction.Slot, block auction.Hash) (valid, staged []*auction.Bid) {
+	for _, b := range p.world.ledger.byBlock[block] {
+		if b.Key.Slot == slot && p.disk.holds(b) {
+			valid = append(valid, &b.Bid)
+		} else if b.Key.Slot == slot && p.disk.has(b) {
+			staged = append(staged, &b.Bid)
+		}
+	}
+	return valid, staged
 }
 
 // deliveredRow returns the lowest bid recorded for a block, of those that the tables are sure to have brought here.

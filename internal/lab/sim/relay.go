@@ -255,8 +255,10 @@ func (p *process) perform(effect host.Effect) {
 		p.discharge(e)
 	case delivery.Suspicion:
 		p.suspect(e)
-	case collateral.Rerun:
-		p.rerun(e)
+	case collateral.Inquiry:
+		p.world.after(100*ms, func() { p.run(func() { p.inquire(e) }) })
+	case collateral.Import:
+		p.book.Merge(trust.Import(e.Pledge))
 	case collateral.Forfeit:
 		p.forfeit(e)
 	case delivery.Lookup:

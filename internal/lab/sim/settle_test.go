@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
 func (s story) expectNoHold(b *bid) {
@@ -102,4 +103,69 @@ func TestASoldBlockIsRunAgainIfItsVerdictDiesWithItsRelay(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (s story) spreadLiens() {
+	for _, r := range s.relays {
+		r.refillLiens()
+	}
+}
+
+func TestALienThatACutOffVoterTookEndsIfItsBlockHasPassed(t *testing.T) {
+	tellOfThree(t, func(s story) {
+		key, away := s.open(1), s.relays[4]
+		b := s.pledge(key, 100, nil, s.relays[0])
+		s.runFor(staleLimit)
+		signed := s.signServed(b, away)
+		s.partition(only(away), s.slotStart(1)+2*time.Second-s.now)
+		s.runUntil(s.slotStart(1))
+		require.True(t, b.acked())
+		s.deliver(signed, away, false)
+		s.deliver(signed, s.relays[0], false)
+		s.runFor(time.Second)
+		s.stop(away, crash, ms)
+		s.runFor(time.Second)
+		s.spreadLiens()
+		s.runFor(3 * time.Second)
+		s.expectNoHold(b)
+	})
+}
+
+func TestALienIsSettledFromDiskLongAfterItsSlot(t *testing.T) {
+	for name, flaw := range map[string]*auction.Refusal{"valid": nil, "invalid": reverts} {
+		t.Run(name, func(t *testing.T) {
+			tellOfThree(t, func(s story) {
+				signed := s.signAndLoseVerdict(flaw)
+				s.runUntil(s.slotStart(1))
+				s.deliver(signed, s.relays[4], false)
+				s.runFor(time.Second)
+				for _, r := range s.named(s.roster.AllVoters()) {
+					s.stop(r, crash, 6*s.slotDuration)
+				}
+				s.runUntil(s.slotStart(7))
+				s.open(8)
+				s.runFor(5 * time.Second)
+				if flaw == nil {
+					s.expectNoHold(signed.bid)
+				} else {
+					require.False(t, s.relays[4].covers(&signed.bid.Rank))
+				}
+			})
+		})
+	}
+}
+
+func TestNoSimulatorsWordMakesADebtOfAnImportedBlockThatPays(t *testing.T) {
+	tellOfThree(t, func(s story) {
+		signed := s.signAndLoseVerdict(nil)
+		s.runUntil(s.slotStart(1))
+		s.deliver(signed, s.relays[4], false)
+		s.runFor(time.Second)
+		for _, r := range s.relays {
+			r.book.Merge(trust.ForfeitFor(signed.bid.Pledge(), "", "mismatched block state root"))
+		}
+		require.NotEmpty(t, s.relays[4].book.Debts(builderKey(secured)))
+		s.passSlots(2)
+		require.Empty(t, s.relays[4].book.Debts(builderKey(secured)))
+	})
 }

@@ -86,3 +86,24 @@ func TestAGloasBidIsServedOnStagedCopiesButNotAcknowledged(t *testing.T) {
 		require.False(t, b.acked())
 	})
 }
+
+// The block was signed at a value at which no relay has it, and a relay that is away leaves the rest in doubt.
+func TestARaiseThatFailedIsNotRecordedForWantOfAnotherCopy(t *testing.T) {
+	tell(t, func(s story) {
+		s.gloasFrom = 1
+		b := s.newBid(s.bidEarly().Key, 3000, honestBuilders)
+		raise := s.rebid(b, 3001, honestBuilders)
+		raise.flaw, s.simulation = reverts, 260*ms
+		s.runFor(200 * ms)
+		s.offer(raise, s.voters(usEast)[0])
+		s.runWhile(func() bool { return raise.refusal == nil })
+		s.killAll(only(s.follower(tokyo)))
+		s.runUntil(s.slotStart(b.Key.Slot))
+		signed := s.sign(b)
+		signed.unserved = true
+		s.deliver(signed, s.follower(usWest), false)
+		s.runFor(3 * time.Second)
+		require.True(t, signed.broadcast)
+		require.NotContains(t, s.ledger.recorded, raise)
+	})
+}

@@ -39,3 +39,16 @@ func TestSomeVoterKnowsThatItHasRefilledAWipedList(t *testing.T) {
 		require.LessOrEqual(t, least(), time.Since(wipedAt))
 	})
 }
+
+func TestTheSameFailureAfterAReinstatementIsAForfeitAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, failure := start(t), trust.ForfeitFor(auction.Pledge{Slot: 7, Rank: auction.Rank{Builder: acme}}, "", "nonce too low")
+		for range 2 {
+			n.relays[0].Forfeit(failure)
+			time.Sleep(time.Second)
+			require.True(t, n.relays[4].Standing(acme).Forfeited)
+			require.NoError(t, n.relays[4].Decide(t.Context(), func(b *trust.Book) []trust.Entry { return b.Reinstate(acme) }))
+			require.False(t, n.relays[0].Standing(acme).Forfeited)
+		}
+	})
+}

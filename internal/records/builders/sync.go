@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
 const (
@@ -26,6 +27,7 @@ func (l *List) Run(ctx context.Context) {
 	}
 	l.config.Group.AwaitRefill(ctx)
 	l.decide(l.seed)
+	l.decide((*trust.Book).Unfounded)
 	close(l.caughtUp)
 	for turn := l.turn(); ; turn = 0 {
 		wait.For(ctx, turn) // in a new network every relay has the whole file to save

@@ -1,0 +1,9 @@
+# M12: a bid that had failed was recorded as delivered
+
+The simulator found this, with seed 1000077001358.
+
+- **Showed:** A Gloas block was signed at 51 wei, at which no relay had it. Its only copies were of a raise to 52 wei, which had failed. The row named that raise.
+- **Cause:** While some relay is silent, a row is made from the likeliest staged copy, however unlikely that is.
+- **Fix:** A copy that its entry relay has withdrawn is recorded only if the signed block states its value.
+- **Test:** `TestARaiseThatFailedIsNotRecordedForWantOfAnotherCopy`.
+- **Cost:** A sale gets no row if its bid entered at two relays, one withdrew it, the other served it and died unheard, and a cap hides its value.
