@@ -94,7 +94,7 @@ func (k *Keeper) inquire() {
 		if !known {
 			q = inquiry{k.Now, k.Now + inquireAfter}
 		} else if k.Now >= q.nextAt {
-			q.nextAt = k.Now + max(inquireAfter, k.SlotDuration*min(1+(k.Now-q.since)/k.SlotDuration/4, longestRest))
+			q.nextAt = k.Now + max(inquireAfter, k.SlotDuration, min((k.Now-q.since)/4, longestRest*k.SlotDuration).Truncate(k.SlotDuration))
 			k.Emit(k.inquiryInto(p))
 		}
 		k.inquiries[p] = q
