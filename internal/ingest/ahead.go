@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -34,7 +35,7 @@ func (s *session) takeAhead(id uint64, take func() error) error {
 	}
 	go func() {
 		defer inFlight.Release()
-		s.answer(id, stream.Taken, take())
+		s.answer(id, stream.Taken, guard.Run(take))
 	}()
 	return nil
 }

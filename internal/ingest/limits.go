@@ -62,7 +62,7 @@ func newLimiters(mux *web.Mux, l Limits) limiters {
 		listed:         newShare(3072, 512, 1<<20),
 		strangers:      newShare(mux.StrangersStreams(), 0, 256<<10),
 		uploaded:       &web.Limiter{What: "bytes uploaded for a slot", PerKey: l.BytesPerSlot},
-		bidMemory:      mux.Report("bid_memory", &web.Limiter{What: "bytes of bids being read", Total: l.BodyMemory, Unproved: l.BodyMemory * 11 / 16}),
+		bidMemory:      mux.Report("bid_memory", &web.Limiter{What: "bytes of bids being read", Total: l.BodyMemory, Unproved: l.BodyMemory * 13 / 16}),
 		savedBidMemory: mux.Report("saved_bid_memory", &web.Limiter{What: "bytes of saved bids being sent", Total: l.BodyMemory, PerKey: l.BodyMemory * 3 / 4}),
 		subscribers:    mux.Report("subscribers", &web.Limiter{What: "top-bid subscribers", Total: l.Subscribers}),
 		buildersBlobs:  mux.Report("blobs_ahead", &web.Limiter{What: "blobs sent ahead", PerKey: maxBlobsPerBuilder}),

@@ -18,7 +18,7 @@ import (
 // adminHandler may be called before the relay has started.
 func (r *Relay) adminHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /livez", func(http.ResponseWriter, *http.Request) {})
+	mux.Handle("GET /livez", &r.watchdog)
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if s := r.status(); !s.Ready {
 			http.Error(w, s.Refusing, http.StatusServiceUnavailable)

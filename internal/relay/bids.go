@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -203,12 +204,12 @@ func (r *Relay) UsePieces(use func(*courier.Table)) {
 
 // Blob implements ingest.Backend.
 func (r *Relay) Blob(slot auction.Slot, builder auction.PublicKey, blob payload.Piece) {
-	r.validation.Blobs.Ahead(slot, builder, blob)
+	guard.Do(func() { r.validation.Blobs.Ahead(slot, builder, blob) })
 }
 
 // Transactions implements ingest.Backend.
 func (r *Relay) Transactions(slot auction.Slot, builder auction.PublicKey, transactions payload.Payload) {
-	r.validation.TransactionsAhead(slot, builder, transactions)
+	guard.Do(func() { r.validation.TransactionsAhead(slot, builder, transactions) })
 }
 
 // SavedBid implements ingest.Backend.

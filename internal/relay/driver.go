@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
@@ -126,6 +127,7 @@ func (d *driver) inspect(look func(*membership.Epochs, node.Time)) {
 }
 
 func (d *driver) look(look func(*membership.Epochs, node.Time)) {
+	defer guard.Fatal()
 	now := d.now()
 	d.collect()
 	look(d.epochs, now)
@@ -140,13 +142,20 @@ func (d *driver) dispatch(effects []host.Effect) {
 	for _, effect := range effects {
 		switch e := effect.(type) {
 		case admission.Validate:
-			d.requests[e.Request](effect)
+			d.tell(e.Request, effect)
 		case host.Answer:
-			d.requests[e.Request](effect)
+			d.tell(e.Request, effect)
 			delete(d.requests, e.Request)
 		default:
 			d.perform(effect)
 		}
+	}
+}
+
+// tell ignores a request that has had its answer, since several parts of a node can each answer a bid.
+func (d *driver) tell(request host.RequestID, effect host.Effect) {
+	if hear := d.requests[request]; hear != nil {
+		hear(effect)
 	}
 }
 

@@ -98,7 +98,7 @@ func (r *Relay) buildersNamed(names []string) (keys []auction.PublicKey, _ error
 
 // SetTermsFor implements serve.Backend.
 func (r *Relay) SetTermsFor(ctx context.Context, slot auction.Slot, request serve.TermsRequest) error {
-	if err := r.checkProposer(slot, request.Validators[0]); err != nil {
+	if err := r.checkProposer(ctx, slot, request.Validators[0]); err != nil {
 		return err
 	}
 	if err := r.setTerms(ctx, &request); err != nil || slot > r.beacon.SlotNow()+termsLead {

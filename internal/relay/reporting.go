@@ -35,6 +35,7 @@ type reporting struct {
 	linkTimer   *monitor.LinkTimer
 	diskTimer   monitor.DiskTimer
 	monitor     *monitor.Monitor
+	watchdog    monitor.Watchdog
 	coop        *survey.Survey[struct{}, status.Brief]
 	page        *live.Page
 	// clockAhead is the protocol's last estimate, for those that must not wait for its lock.
@@ -119,3 +120,5 @@ func (r *Relay) recordDelivery(e delivery.Delivered) {
 		r.log.Warn("could not record a delivered block yet", "slot", bid.Key.Slot, "error", err)
 	}
 }
+
+func (r *Relay) watchForHangs(ctx context.Context) { r.watchdog.Run(ctx, func() { r.status() }) }

@@ -2,12 +2,10 @@ package relay
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
@@ -127,7 +125,7 @@ func (r *Relay) checkWishes(key auction.Key, header *eth.SignedBuilderBid) error
 
 // SetPaymentCap implements serve.Backend.
 func (r *Relay) SetPaymentCap(ctx context.Context, slot auction.Slot, proposer auction.PublicKey, limit eth.Gwei) (isFirst bool, _ error) {
-	if err := r.checkProposer(slot, proposer); err != nil {
+	if err := r.checkProposer(ctx, slot, proposer); err != nil {
 		return false, err
 	}
 	_, sent := r.preferences.PaymentCap(slot, proposer)
@@ -135,16 +133,8 @@ func (r *Relay) SetPaymentCap(ctx context.Context, slot auction.Slot, proposer a
 }
 
 // checkProposer comes before any write for a client, since a slot's records have room only for its proposers.
-func (r *Relay) checkProposer(slot auction.Slot, proposer auction.PublicKey) error {
-	duties, err := r.beacon.CurrentDuties()
-	if err != nil {
-		return err
-	}
-	switch i := slices.IndexFunc(duties, func(d beacon.Duty) bool { return d.Slot == slot }); {
-	case i < 0:
-		return auction.Refuse(auction.Unavailable, "this relay does not know yet who proposes slot %d", slot)
-	case duties[i].Proposer != proposer:
-		return auction.Refuse(auction.WrongProposer, "the proposer of slot %d is %s", slot, duties[i].Proposer)
-	}
-	return nil
+func (r *Relay) checkProposer(ctx context.Context, slot auction.Slot, proposer auction.PublicKey) error {
+	ctx, cancel := context.WithTimeout(ctx, dutiesLimit)
+	defer cancel()
+	return r.beacon.CheckProposer(ctx, slot, proposer)
 }

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"time"
 
@@ -43,9 +44,12 @@ func (a *API) submitPreferences(w http.ResponseWriter, r *http.Request) error {
 	if !ok {
 		return nil
 	}
+	// A client may hang up within a second, and not ask again.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), registerPatience)
+	defer cancel()
 	terms := make(chan error, 1)
-	go func() { terms <- a.setTermsWithCap(r, auth.Slot, proposer) }()
-	isFirst, err := a.backend.SetPaymentCap(r.Context(), auth.Slot, proposer, paymentCap)
+	go func() { terms <- a.setTermsWithCap(ctx, r, auth.Slot, proposer) }()
+	isFirst, err := a.backend.SetPaymentCap(ctx, auth.Slot, proposer, paymentCap)
 	if err == nil {
 		a.signs.heardFrom(proposer, web.ClientOf(r).Tag(), isFirst)
 	}

@@ -3,6 +3,7 @@ package serve
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -38,11 +39,11 @@ func (a *API) setTerms(_ http.ResponseWriter, r *http.Request) error {
 // termsWithRegistrations returns what sets the terms that came with a batch, if any did. That may outlive the request.
 func (a *API) termsWithRegistrations(r *http.Request, batch []eth.Registration) func(context.Context) error {
 	request, asked, err := termsIn(r.Header, r.URL.RawQuery)
+	request.Periodic, request.AnsweredBy = true, time.Now().Add(registerPatience)
 	return func(ctx context.Context) error {
 		if !asked || err != nil {
 			return err
 		}
-		request.Periodic = true
 		for i := range batch {
 			request.Validators = append(request.Validators, batch[i].Validator)
 		}
@@ -51,15 +52,12 @@ func (a *API) termsWithRegistrations(r *http.Request, batch []eth.Registration) 
 }
 
 // setTermsWithCap sets those that came with a slot's builder preferences, if any did.
-func (a *API) setTermsWithCap(r *http.Request, slot auction.Slot, proposer auction.PublicKey) error {
+func (a *API) setTermsWithCap(ctx context.Context, r *http.Request, slot auction.Slot, proposer auction.PublicKey) error {
 	request, asked, err := termsIn(r.Header, r.URL.RawQuery)
 	if !asked || err != nil {
 		return err
 	}
 	request.Validators = []auction.PublicKey{proposer}
-	// A client may hang up within a second, and not ask again.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), registerPatience)
-	defer cancel()
 	return a.backend.SetTermsFor(ctx, slot, request)
 }
 

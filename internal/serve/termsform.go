@@ -3,6 +3,7 @@ package serve
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -34,6 +35,13 @@ type termsForm struct {
 	HeaderDelay       *bool    `json:"header_delay"`
 }
 
+// termsParameters may come with a token. Sidecars send a relay's URL with every request, and pools name themselves in it with id.
+var termsParameters = []string{"token", "filtering", "censoring", "trusted_builders", "disable_optimistic", "header_delay", delayParameter, "id"}
+
+func unknownTerm(where, name string) error {
+	return web.Invalid(where, fmt.Errorf("no terms were set, as %.100q is none of filtering, censoring, trusted_builders and disable_optimistic", name))
+}
+
 var errNoToken = auction.Refuse(web.Unauthorized, "no terms were set, as anyone could have sent this request: ask an operator for a token, and give it as X-Api-Key or ?token=")
 
 // termsIn reads the terms in a request's header and then its query, which wins. Asked is false if it names none.
@@ -42,12 +50,21 @@ func termsIn(header http.Header, rawQuery string) (request TermsRequest, asked b
 	// A misspelt term would otherwise be turned off without a word.
 	for _, text := range header.Values(preferencesHeader) {
 		if err := json.Unmarshal([]byte(text), &form, json.RejectUnknownMembers(true)); err != nil {
+			if at, is := errors.AsType[*json.SemanticError](err); is && errors.Is(err, json.ErrUnknownName) {
+				return request, true, unknownTerm(preferencesHeader, at.JSONPointer.LastToken())
+			}
 			return request, true, web.Invalid(preferencesHeader, errors.New("want a JSON object with any of filtering, censoring, trusted_builders and disable_optimistic"))
 		}
 	}
 	query, err := url.ParseQuery(rawQuery)
 	if err != nil {
 		return request, true, web.Invalid("query", err)
+	}
+	token := cmp.Or(query.Get("token"), header.Get("X-Api-Key"))
+	for name := range query {
+		if token != "" && !slices.Contains(termsParameters, name) {
+			return request, true, unknownTerm("query", name)
+		}
 	}
 	if err := form.readQuery(query); err != nil {
 		return request, true, err
@@ -64,7 +81,7 @@ func termsIn(header http.Header, rawQuery string) (request TermsRequest, asked b
 		return request, true, web.Invalid("filtering", errors.New("want regional or global"))
 	}
 	request.Trusted, request.Terms.SimulatedOnly = form.TrustedBuilders, form.DisableOptimistic != nil && *form.DisableOptimistic
-	if request.Token = cmp.Or(query.Get("token"), header.Get("X-Api-Key")); request.Token == "" {
+	if request.Token = token; token == "" {
 		return request, true, errNoToken
 	}
 	return request, true, nil

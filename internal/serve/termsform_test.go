@@ -60,6 +60,19 @@ func TestTermsThatAreGarbledOrHaveNoTokenAreRefused(t *testing.T) {
 	require.ErrorIs(t, err, errNoToken)
 }
 
+func TestAMisspeltTermIsRefusedByName(t *testing.T) {
+	for _, c := range [][2]string{
+		{"", "trusted_builder=a&filtering=regional"}, {"", "trusted_builder=a"}, {`{"filtering":"regional"}`, "trusted_builder=a"}, {`{"trusted_builder":["a"]}`, ""},
+	} {
+		_, asked, err := termsIn(withPreferences(c[0]), c[1])
+		require.True(t, asked, c)
+		require.ErrorContains(t, err, `"trusted_builder"`, c)
+	}
+	_, asked, err := termsIn(nil, "pool=a")
+	require.NoError(t, err, "with no token, a query is not about terms")
+	require.False(t, asked)
+}
+
 func FuzzTermsIn(f *testing.F) {
 	f.Add(`{"filtering":"regional","trusted_builders":["a"]}`, "censoring=1&trusted_builders=a,b&token=t")
 	f.Fuzz(func(t *testing.T, header, query string) {

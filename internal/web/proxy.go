@@ -2,8 +2,11 @@ package web
 
 import (
 	"bufio"
+	"bytes"
+	"fmt"
 	"net"
 	"net/netip"
+	"regexp"
 	"slices"
 	"time"
 
@@ -66,12 +69,43 @@ func (l *listener) take(socket net.Conn) {
 func readProxyHeader(socket *net.TCPConn) (*proxied, error) {
 	p := &proxied{TCPConn: socket, ahead: bufio.NewReaderSize(socket, proxyBuffer), client: socket.RemoteAddr()}
 	_ = socket.SetReadDeadline(time.Now().Add(headerTimeout))
-	header, err := proxyproto.Read(p.ahead)
+	client, err := proxiedClient(p.ahead)
 	if err != nil {
 		return nil, err
-	}
-	if client, _, named := header.TCPAddrs(); named && header.Command.IsProxy() { // a health check names none
+	} else if client != nil {
 		p.client = client
 	}
 	return p, socket.SetReadDeadline(time.Time{})
+}
+
+// proxiedClient returns nil for a health check, which names none.
+func proxiedClient(from *bufio.Reader) (*net.TCPAddr, error) {
+	if start, _ := from.Peek(len(proxyproto.SIGV1)); bytes.Equal(start, proxyproto.SIGV1) {
+		return clientInLine(from)
+	}
+	header, err := proxyproto.Read(from)
+	if err != nil || !header.Command.IsProxy() {
+		return nil, err
+	}
+	client, _, _ := header.TCPAddrs()
+	return client, nil
+}
+
+var proxyLine = regexp.MustCompile(`^PROXY (?:UNKNOWN(?: .*)?|TCP[46] ([[:xdigit:].:]+) [[:xdigit:].:]+ (\d+) \d+)\r\n$`)
+
+// clientInLine reads version 1. The library refuses a line that comes in two segments, and one whose addresses differ in family, as nginx's may.
+func clientInLine(from *bufio.Reader) (client *net.TCPAddr, _ error) {
+	line, err := from.ReadSlice('\n')
+	if err != nil {
+		return nil, err
+	}
+	fields := proxyLine.FindStringSubmatch(string(line))
+	if fields == nil {
+		return nil, fmt.Errorf("%q is no PROXY header", line)
+	} else if fields[1] != "" {
+		var address netip.AddrPort
+		address, err = netip.ParseAddrPort(net.JoinHostPort(fields[1], fields[2]))
+		client = net.TCPAddrFromAddrPort(address)
+	}
+	return client, err
 }

@@ -7,7 +7,9 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/pires/go-proxyproto"
 	"github.com/stretchr/testify/assert"
@@ -23,6 +25,8 @@ func TestOnlyATrustedProxyNamesTheClient(t *testing.T) {
 	for name, c := range map[string]struct{ trusted, header, want string }{
 		"version 1":      {"127.0.0.0/8", text, "^200 192.0.2.7 192.0.2.7:4000$"},
 		"version 2":      {"127.0.0.0/8", string(binary), `^200 2001:db8::/64 \[2001:db8::7\]:4000$`},
+		"mixed families": {"127.0.0.0/8", "PROXY TCP6 2001:db8::7 192.0.2.1 4000 443\r\n", `^200 2001:db8::/64 \[2001:db8::7\]:4000$`},
+		"mixed again":    {"127.0.0.0/8", "PROXY TCP4 192.0.2.7 2001:db8::1 4000 443\r\n", "^200 192.0.2.7 192.0.2.7:4000$"},
 		"a health check": {"127.0.0.0/8", "PROXY UNKNOWN\r\n", "^200 127.0.0.1 "},
 		"no header":      {"127.0.0.0/8", "", "^closed$"},
 		"a bad header":   {"127.0.0.0/8", "PROXY TCP4 nobody\r\n", "^closed$"},
@@ -48,4 +52,24 @@ func TestOnlyATrustedProxyNamesTheClient(t *testing.T) {
 		assert.Regexp(t, c.want, got, name)
 		require.NoError(t, silent.Close())
 	}
+}
+
+func TestAProxysHeaderMayComeInSegments(t *testing.T) {
+	client, err := proxiedClient(bufio.NewReader(iotest.OneByteReader(strings.NewReader("PROXY TCP4 192.0.2.7 192.0.2.1 4000 9062\r\n"))))
+	require.NoError(t, err)
+	require.Equal(t, "192.0.2.7:4000", client.String())
+}
+
+func FuzzAProxysHeaderNamesWhomTheLibraryDoes(f *testing.F) {
+	f.Add("PROXY TCP4 192.0.2.7 192.0.2.1 4000 9062\r\nGET")
+	f.Add("PROXY TCP6 ::ffff:192.0.2.7 ::1 4000 9062\r\n")
+	f.Add("PROXY UNKNOWN anything\r\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		client, err := proxiedClient(bufio.NewReaderSize(strings.NewReader(text), proxyBuffer))
+		if header, strict := proxyproto.Read(bufio.NewReader(strings.NewReader(text))); strict == nil && header.Version == 1 {
+			want, _, _ := header.TCPAddrs()
+			require.NoError(t, err)
+			require.Equal(t, want.String(), client.String())
+		}
+	})
 }

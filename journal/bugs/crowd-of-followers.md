@@ -20,6 +20,6 @@ It waits as much longer for its own voter before it reads the quorum itself. Tha
 
 Each cell is one run. Other tenants took up to 56% of a machine during the later ones. The first two of those still broke the rule that 99% of headers come within 200 ms, and the paused run broke three more rules on service.
 
-**Left.** A second reader (a model) noted that the wait counts from the last call that saw stale gossip. So repeated short stalls can keep the last followers out.
+**Left.** A second reader (a model) noted that the wait counts from the last call that saw stale gossip. So repeated short stalls could keep the last followers out, which is [H3](h3-followers-stay-out.md).
 
 **A fault of the rig.** The first run also shows six acknowledged bids denied as unknown. Those answers came 8 s or more after its relays were stopped, from the next run's empty network on the same ports. The six were never read back.

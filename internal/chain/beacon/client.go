@@ -35,6 +35,8 @@ type Client struct {
 	set   feeds.Set
 	// borrowed are another relay's duties.
 	borrowed reading
+	// newDuties, if anyone waits for it, is closed when duties are next read or borrowed.
+	newDuties chan struct{}
 	// networkTime is nil outside a relay.
 	networkTime func() time.Time
 	// public are the Gloas blocks of the last two epochs that GuardStake compares with the chain, by root.

@@ -51,6 +51,7 @@ func (c *Client) Borrow(duties []Duty) (whole bool) {
 	lent := reading{duties, time.Now()}
 	if c.isWhole(lent) || !c.isWhole(c.borrowed) {
 		c.borrowed = lent
+		c.announceDuties()
 	}
 	return c.isWhole(lent)
 }
@@ -65,10 +66,14 @@ func (c *Client) isWhole(r reading) bool {
 	return c.isRecent(r) && c.network.Epoch(r.duties[len(r.duties)-1].Slot) > c.network.Epoch(r.duties[0].Slot)
 }
 
+func (c *Client) givesDuties(f *feed) bool {
+	return f.unfit == nil && f.Connected && c.isRecent(f.believed)
+}
+
 func (c *Client) ownDuties() (best reading) {
 	for _, f := range ranked(c.feeds) {
 		switch {
-		case f.unfit != nil || !f.Connected || !c.isRecent(f.believed):
+		case !c.givesDuties(f):
 		case c.isWhole(f.believed):
 			return f.believed
 		case best.duties == nil:
@@ -81,6 +86,10 @@ func (c *Client) ownDuties() (best reading) {
 func (c *Client) latestDuties() reading {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.bestDuties()
+}
+
+func (c *Client) bestDuties() reading {
 	own, latest := c.ownDuties(), c.borrowed
 	if c.isWhole(own) || own.duties != nil && !c.isWhole(latest) {
 		return own
@@ -100,23 +109,38 @@ func (c *Client) latestDuties() reading {
 // wait for it: the attributes name the proposer.
 func (f *follower) keepDuties(ctx context.Context) {
 	var this, next []Duty
-	for n := f.network; ; {
-		epoch := n.Epoch(n.SlotAt(time.Now()))
-		pause := min(n.SlotDuration/4, time.Until(n.SlotStart(auction.Slot((epoch+1)*n.SlotsPerEpoch))))
-		if err := f.refreshDuties(ctx, &this, &next); err != nil {
+	for n := f.network; ctx.Err() == nil; {
+		slot, pause := f.SlotNow(), n.SlotDuration/4
+		if err := f.refreshDuties(ctx, slot, &this, &next); err != nil {
 			f.logger.Debug("cannot read the proposer duties", "node", f.feed.node.name, "error", err)
 			pause = retryDelay
+		} else if len(next) == 0 && time.Since(n.SlotStart(auction.Slot(n.Epoch(slot)*n.SlotsPerEpoch))).Abs() < pause/2 {
+			pause = min(pause, retryDelay) // the node's clock may still be in the last epoch
 		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pause):
-		case <-f.feed.dutiesDue:
-		}
+		f.restFromDuties(ctx, slot, pause)
 	}
 }
 
-func (f *follower) refreshDuties(ctx context.Context, this, next *[]Duty) error {
+// restFromDuties ends early once a slot's epoch is over by SlotNow, which no one clock foretells.
+func (f *follower) restFromDuties(ctx context.Context, slot auction.Slot, pause time.Duration) {
+	var glances <-chan time.Time
+	epoch, rested := f.network.Epoch(slot), time.After(pause)
+	if f.network.Epoch(slot+1) > epoch {
+		glances = time.Tick(10 * time.Millisecond)
+	}
+	for f.network.Epoch(f.SlotNow()) == epoch {
+		select {
+		case <-glances:
+			continue
+		case <-ctx.Done():
+		case <-rested:
+		case <-f.feed.dutiesDue:
+		}
+		return
+	}
+}
+
+func (f *follower) refreshDuties(ctx context.Context, slot auction.Slot, this, next *[]Duty) error {
 	f.mu.Lock()
 	unfit, following, rebranched := f.feed.unfit, f.feed.Connected && !f.feed.isStalled(f.slotNow()), f.feed.rebranched
 	f.feed.rebranched = false
@@ -127,7 +151,6 @@ func (f *follower) refreshDuties(ctx context.Context, this, next *[]Duty) error 
 	if unfit != nil {
 		return unfit
 	}
-	slot := f.SlotNow()
 	epoch := f.network.Epoch(slot)
 	duties, err := f.feed.node.duties(ctx, f.network, epoch)
 	if err != nil {
@@ -146,7 +169,8 @@ func (f *follower) refreshDuties(ctx context.Context, this, next *[]Duty) error 
 	f.update(func() {
 		// A node that has stalled still answers, from an old state.
 		if f.feed.duties = slices.Concat(*this, *next); following {
-			f.feed.believed = reading{f.feed.duties, time.Now()}
+			f.feed.believed, f.feed.doubted = reading{f.feed.duties, time.Now()}, f.feed.rebranched
+			f.announceDuties()
 		}
 	})
 	return nil

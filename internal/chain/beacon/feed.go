@@ -45,8 +45,9 @@ type feed struct {
 
 	// lookedUp has the proposers that the duties lacked.
 	duties, lookedUp []Duty
-	// believed is the last that it gave while it was followed.
+	// believed is the last that it gave while it was followed. It is doubted if the chain has changed branch since it was asked for.
 	believed reading
+	doubted  bool
 	// rebranched is set when the next epoch's duties may have changed, and dutiesDue has them read at once.
 	rebranched bool
 	dutiesDue  wait.Signal
@@ -66,7 +67,7 @@ func (f *feed) wakeLookUps() {
 }
 
 func (f *feed) rebranch() {
-	f.rebranched = true
+	f.rebranched, f.doubted = true, true
 	f.dutiesDue.Raise()
 }
 

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/internal/base/cores"
+	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -119,10 +120,12 @@ func (l *AddressList) checkTransactions(slot auction.Slot, transactions []payloa
 		var known bool
 		if listed[i], known = l.parties.get(transaction.Name); !known {
 			listed[i] = l.parties.putFirst(transaction.Name, l.examination(transaction.Data, &recovered), slot)
-			group.Go(func() error { listed[i](); return nil })
+			group.Go(guard.Func(func() error { listed[i](); return nil }))
 		}
 	}
-	_ = group.Wait() // none fails
+	if err := group.Wait(); err != nil {
+		return int(recovered.Load()), err
+	}
 	for i := range listed {
 		if party := listed[i](); party != nil {
 			return int(recovered.Load()), involves(*party, fmt.Sprint("is a party to transaction ", i))

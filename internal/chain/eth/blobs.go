@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -65,14 +66,14 @@ func (c *blobChecker) match(slot auction.Slot, blobs []payload.Piece, versionedH
 func (c *blobChecker) prove(fork Fork, slot auction.Slot, builder auction.PublicKey, blobs NewBlobs, elsewhere BlobHelper) error {
 	var group errgroup.Group
 	for position, blob := range blobs {
-		group.Go(func() error {
-			if err := c.checkNew(fork, slot, builder, blob, elsewhere); errors.Is(err, kzg.ErrNoTime) {
+		group.Go(guard.Func(func() error {
+			if err := c.checkNew(fork, slot, builder, blob, elsewhere); errors.Is(err, kzg.ErrNoTime) || errors.Is(err, guard.ErrPanicked) {
 				return BlobsUnchecked
 			} else if err != nil {
 				return auction.Refuse(auction.BadPayload, "invalid KZG proof for blob %d: %v", position, err)
 			}
 			return nil
-		})
+		}))
 	}
 	return group.Wait()
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/internal/base/cores"
+	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -81,7 +82,7 @@ func (c *transactionChecker) facts(slot auction.Slot, transactions []payload.Pie
 	group.SetLimit(cores.Count())
 	tasks := max(len(unknown)/transactionsPerTask, min(len(unknown)/4, cores.Count()), 1)
 	for task := range slices.Chunk(unknown, len(unknown)/tasks+1) {
-		group.Go(func() error { return examine(transactions, task, all, withSSZ) })
+		group.Go(guard.Func(func() error { return examine(transactions, task, all, withSSZ) }))
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err

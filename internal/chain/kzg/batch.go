@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/chain/kzg/proofs"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -93,10 +94,14 @@ func (b *batcher) run(ctx context.Context, waiting *batch) {
 
 func (b *batcher) judge(blobs []proofs.Blob) []error {
 	verdicts := make([]error, len(blobs))
-	if len(blobs) == 1 || b.verifier.Cells(blobs...) != nil {
+	if len(blobs) == 1 || b.verify(blobs...) != nil {
 		for i, blob := range blobs {
-			verdicts[i] = b.verifier.Cells(blob)
+			verdicts[i] = b.verify(blob)
 		}
 	}
 	return verdicts
+}
+
+func (b *batcher) verify(blobs ...proofs.Blob) error {
+	return guard.Run(func() error { return b.verifier.Cells(blobs...) })
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -111,7 +112,7 @@ func (c *cutThrough) note(piece payload.Piece) {
 		defer done()
 		defer checked()
 		// The bid's own check reports a bad blob, and says which it is.
-		if errors.Is(c.Validator.CheckAhead(c.slot, builder, piece, check), kzg.ErrNoTime) {
+		if errors.Is(guard.Run(func() error { return c.Validator.CheckAhead(c.slot, builder, piece, check) }), kzg.ErrNoTime) {
 			c.gaveUp.Store(true)
 		}
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/courier"
@@ -34,7 +35,11 @@ func (p *Pipeline) fetch(ctx context.Context, job Job, arrived func(payload.Piec
 	}
 	go func() {
 		defer close(rest.ended)
-		if rest.pieces, rest.err = verifyAndFetch(ctx, p.Network, job.Offer, time.Now, arrived); rest.err == nil {
+		rest.err = guard.Run(func() (err error) {
+			rest.pieces, err = verifyAndFetch(ctx, p.Network, job.Offer, time.Now, arrived)
+			return err
+		})
+		if rest.err == nil {
 			job.Received()
 		}
 	}()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +16,7 @@ import (
 )
 
 // stageSize validators share a read and a write, and stagesAtOnce of those may be under way for a request.
-const stageSize, stagesAtOnce = 512, 4
+const stageSize, stagesAtOnce = 512, 16
 
 // TokenDigest is all that relays keep of a token.
 func TokenDigest(token string) auction.Hash { return sha256.Sum256([]byte(token)) }
@@ -39,6 +40,8 @@ type Request struct {
 	Terms      eth.Terms
 	// Periodic is set if the sender repeats it each epoch. Terms that have not changed then keep their date, and cost no write.
 	Periodic bool
+	// AnsweredBy, if set, is when the sender is told to try again. It may then confirm other terms, so the request goes on only for validators that have none.
+	AnsweredBy time.Time
 }
 
 // SetTerms stores on a quorum the terms of the validators for which the token was issued, and refuses if there are others.
@@ -67,6 +70,7 @@ func (t *Table) SetTerms(ctx context.Context, r Request, now time.Time) error {
 	}
 	stages := slices.Collect(slices.Chunk(r.Validators, stageSize))
 	others := make([][]auction.PublicKey, len(stages))
+	var lapsed atomic.Bool
 	saving, ctx := errgroup.WithContext(ctx)
 	saving.SetLimit(stagesAtOnce)
 	for n, stage := range stages {
@@ -89,18 +93,50 @@ func (t *Table) SetTerms(ctx context.Context, r Request, now time.Time) error {
 			}
 			if err := t.reserve(ctx, changes, now); err != nil {
 				return err
-			} else if err := t.stampMisdated(ctx, changes, now); err != nil {
+			}
+			due, err := t.stillDue(ctx, r, changes, held)
+			if err != nil {
+				return err
+			} else if len(due) < len(changes) {
+				lapsed.Store(true)
+			}
+			if err := t.stampMisdated(ctx, due, now); err != nil {
 				return err
 			}
-			return t.put(ctx, append(repeats, changes...)...)
+			return t.put(ctx, append(repeats, due...)...)
 		})
 	}
 	if err := saving.Wait(); err != nil {
 		return err
+	} else if lapsed.Load() {
+		return errLapsed
 	} else if all := slices.Concat(others...); len(all) > 0 {
 		return refuse(all)
 	}
 	return nil
+}
+
+var errLapsed = auction.Refuse(auction.Unavailable, "not all terms were set, as the request took too long or its token was replaced meanwhile: send it again")
+
+// stillDue drops the reserved changes that may be older than a confirmed repeat, which has no date to beat them with.
+// Any request that comes after this check reads the reservations.
+func (t *Table) stillDue(ctx context.Context, r Request, changes [][]byte, before map[string][]byte) (due [][]byte, _ error) {
+	answered := !r.AnsweredBy.IsZero() && !time.Now().Before(r.AnsweredBy)
+	var tokens [][]byte
+	for _, change := range changes {
+		tokens = append(tokens, datedKey(token, auction.PublicKey(change[1:])))
+	}
+	after, err := t.Lookup(ctx, tokens)
+	if err != nil {
+		return nil, errNoQuorum
+	}
+	for i, change := range changes {
+		sameToken := bytes.Equal(valueOf(before[string(tokens[i])]), valueOf(after[string(tokens[i])]))
+		if isFirst := before[string(change[:datedKeySize])] == nil; sameToken && (isFirst || !answered) {
+			due = append(due, change)
+		}
+	}
+	return due, nil
 }
 
 // encodeTerms refuses a filter that would filter nothing.

@@ -2,6 +2,7 @@ package replicated
 
 import (
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
@@ -37,9 +38,23 @@ func (t *Table) givesWay(view View) bool {
 	if !inCrowd || g.Gossip == nil {
 		return false
 	}
-	if g.Gossip.Age() >= freshness.Limit {
-		g.resumeAt.Store(int64(g.now() + turn))
-		return true
+	return g.absence.lasts(g.now(), turn, g.Gossip.Age() >= freshness.Limit)
+}
+
+// absence is a follower's wait for its turn. A further stall suspends it, since one that began it again could keep the last followers out for good.
+type absence struct {
+	mu           sync.Mutex
+	left, lookAt time.Duration
+}
+
+func (a *absence) lasts(now, turn time.Duration, stale bool) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !stale {
+		a.left -= max(now-a.lookAt, 0)
+	} else if a.left <= 0 {
+		a.left = turn
 	}
-	return g.now() < time.Duration(g.resumeAt.Load())
+	a.lookAt = now
+	return stale || a.left > 0
 }

@@ -66,3 +66,22 @@ func TestAFewFollowersAskTheVotersWhateverGossipSays(t *testing.T) {
 		n.Settle(t)
 	})
 }
+
+func TestRepeatedStallsKeepNoFollowerOut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, last, gossip := lastOf(t, 100)
+		var err error
+		for range 3 {
+			gossip.age.Store(int64(time.Second))
+			require.Error(t, put(t, last, record(1, 1)))
+			time.Sleep(time.Second)
+			require.Error(t, put(t, last, record(1, 1)))
+			gossip.age.Store(0)
+			require.Error(t, put(t, last, record(1, 1)), "a stall is no part of the wait")
+			time.Sleep(40 * turnGap)
+			err = put(t, last, record(1, 1))
+		}
+		require.NoError(t, err)
+		n.Settle(t)
+	})
+}

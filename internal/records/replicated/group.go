@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -27,8 +26,7 @@ type Group struct {
 	started time.Time
 	relay   standing.Relay
 	tables  []*Table
-	// resumeAt is when a follower in a crowd may call the voters again.
-	resumeAt atomic.Int64
+	absence absence
 }
 
 // lock must be held for any use of the standing. It returns the time that the standing goes by.
