@@ -29,7 +29,7 @@ func Func(work func() error) func() error { return func() error { return Run(wor
 // Do is Run for work whose outcome nobody waits for.
 func Do(work func()) { _ = Run(func() error { work(); return nil }) }
 
-// Fatal, when deferred, makes a panic end the process even if a caller would recover it, as Run and net/http do.
+// Fatal is deferred. It makes a panic end the process even if a caller would recover it, as Run and net/http do.
 // It is for state that must not be used once a change to it has been cut short, so it keeps its caller's locks.
 func Fatal() {
 	if cause := recover(); cause != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -44,13 +45,18 @@ type Request struct {
 	AnsweredBy time.Time
 }
 
+// covers returns a test of whether a token's record is for this request's.
+func (r Request) covers() func(record []byte) bool {
+	digest := TokenDigest(r.Token)
+	return func(record []byte) bool { return bytes.Equal(valueOf(record), digest[:]) }
+}
+
 // SetTerms stores on a quorum the terms of the validators for which the token was issued, and refuses if there are others.
 func (t *Table) SetTerms(ctx context.Context, r Request, now time.Time) error {
 	if len(r.Validators) == 0 {
 		return nil
 	}
-	digest := TokenDigest(r.Token)
-	covers := func(record []byte) bool { return bytes.Equal(valueOf(record), digest[:]) }
+	covers := r.covers()
 	refuse := func(others []auction.PublicKey) error {
 		return auction.Refuse(web.Unauthorized, "set the terms of %d of %d validators: no operator has issued this token for %s",
 			len(r.Validators)-len(others), len(r.Validators), others[0])
@@ -74,36 +80,13 @@ func (t *Table) SetTerms(ctx context.Context, r Request, now time.Time) error {
 	saving, ctx := errgroup.WithContext(ctx)
 	saving.SetLimit(stagesAtOnce)
 	for n, stage := range stages {
-		saving.Go(func() error {
-			tokens, terms := keysOf(token, stage), keysOf(standingTerms, stage)
-			held, err := t.Lookup(ctx, slices.Concat(tokens, withReservations(terms)))
-			if err != nil {
-				return errNoQuorum
-			}
-			var repeats, changes [][]byte
-			for i, key := range terms {
-				switch record := held[string(key)]; {
-				case !covers(held[string(tokens[i])]):
-					others[n] = append(others[n], stage[i])
-				case r.Periodic && bytes.Equal(valueOf(record), value) && dateOf(record) == lastDate(key, held):
-					repeats = append(repeats, record) // only a minority may have it
-				default:
-					changes = append(changes, successor(key, held, now, value))
-				}
-			}
-			if err := t.reserve(ctx, changes, now); err != nil {
-				return err
-			}
-			due, err := t.stillDue(ctx, r, changes, held)
-			if err != nil {
-				return err
-			} else if len(due) < len(changes) {
+		saving.Go(func() (err error) {
+			others[n], err = t.setStage(ctx, r, stage, value, now)
+			if errors.Is(err, errLapsed) { // later stages may have new validators
 				lapsed.Store(true)
+				return nil
 			}
-			if err := t.stampMisdated(ctx, due, now); err != nil {
-				return err
-			}
-			return t.put(ctx, append(repeats, due...)...)
+			return err
 		})
 	}
 	if err := saving.Wait(); err != nil {
@@ -114,6 +97,40 @@ func (t *Table) SetTerms(ctx context.Context, r Request, now time.Time) error {
 		return refuse(all)
 	}
 	return nil
+}
+
+// setStage returns the validators that the token does not cover.
+func (t *Table) setStage(ctx context.Context, r Request, stage []auction.PublicKey, value []byte, now time.Time) (others []auction.PublicKey, _ error) {
+	tokens, terms, covers := keysOf(token, stage), keysOf(standingTerms, stage), r.covers()
+	held, err := t.Lookup(ctx, slices.Concat(tokens, withReservations(terms)))
+	if err != nil {
+		return nil, errNoQuorum
+	}
+	var repeats, changes [][]byte
+	for i, key := range terms {
+		switch record := held[string(key)]; {
+		case !covers(held[string(tokens[i])]):
+			others = append(others, stage[i])
+		case r.Periodic && bytes.Equal(valueOf(record), value) && dateOf(record) == lastDate(key, held):
+			repeats = append(repeats, record) // only a minority may have it
+		default:
+			changes = append(changes, successor(key, held, now, value))
+		}
+	}
+	if err := t.reserve(ctx, changes, now); err != nil {
+		return nil, err
+	}
+	due, err := t.stillDue(ctx, r, changes, held)
+	if err != nil {
+		return nil, err
+	}
+	if err := t.stampMisdated(ctx, due, now); err != nil {
+		return nil, err
+	}
+	if err = t.put(ctx, append(repeats, due...)...); err == nil && len(due) < len(changes) {
+		err = errLapsed
+	}
+	return others, err
 }
 
 var errLapsed = auction.Refuse(auction.Unavailable, "not all terms were set, as the request took too long or its token was replaced meanwhile: send it again")

@@ -39,7 +39,7 @@ func TestARequestThatWasHeldUpUndoesNothing(t *testing.T) {
 						require.NoError(t, tables[0].Grant(t.Context(), first.Validators, TokenDigest("new"), noon))
 					}
 					require.NoError(t, tables[0].SetTerms(t.Context(), second, noon.Add(2*time.Second)))
-					<-outcome
+					t.Log("the first request:", <-outcome)
 					time.Sleep(time.Minute)
 					requireStanding(t, tables[5], validator, only(1))
 				})
