@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
@@ -73,6 +74,18 @@ type Job struct {
 // Run makes every check of a bid, the cheapest first, and puts its payload in memory.
 // work is about the time of a core that it took, whatever the outcome.
 func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload, work time.Duration, err error) {
+	err = guard.Run(func() (err error) {
+		upload, work, err = p.run(ctx, job)
+		return err
+	})
+	// Holders refuse a banned builder's copies, but those that were staged before the ban need only this verdict to win.
+	if _, refusal := p.Admit(job.Offer.Trace.Builder, job.Offer.Trace.Value); err == nil && refusal != nil {
+		err = refusal
+	}
+	return upload, work, err
+}
+
+func (p *Pipeline) run(ctx context.Context, job Job) (upload replication.Upload, work time.Duration, err error) {
 	trace := &job.Offer.Trace
 	listed, refusal := p.Admit(trace.Builder, trace.Value)
 	if refusal != nil { // banned while the bid waited
@@ -154,16 +167,16 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 		}
 		return p.Validator.CheckBlobs(trace.Slot, trace.Builder, unproven, p.Blobs.elsewhere(trace.Builder))
 	})
-	slow.Go(proved)
+	slow.Go(guard.Func(proved))
 	if p.Simulate != nil {
 		block := blocksim.Block{Fork: fork, Payload: pieces, ParentRoot: attributes.ParentRoot, RegisteredGasLimit: registration.GasLimit, Wallet: trace.Wallet, Listed: listed}
 		block.Bid, block.GasUsed, block.Believed, block.Network = upload.Bid.Sequenced(job.Offer.Sequence), trace.GasUsed, job.Launched, job.Offer.Network
 		block.Upgrade = blocksim.UpgradeFor(p.Network, attributes.Slot)
 		block.MustRun = staged && upload.Secured && fork < eth.Gloas
-		slow.Go(func() error {
+		slow.Go(guard.Func(func() error {
 			verdict := p.Simulate(ctx, block)
 			return cmp.Or(whole(), proved(), verdict) // no signature covers blobs, so until they pass the bytes may be a stranger's
-		})
+		}))
 	}
 	job.pledge(ctx, upload, whole, proved)
 	if err = slow.Wait(); err == nil && !staged {
@@ -277,8 +290,8 @@ func verifyAndFetch(ctx context.Context, network *eth.Network, offer *ingest.Off
 	case offer.Authenticated:
 		// The sender is the builder, so its upload need not wait for the check.
 		group, ctx := errgroup.WithContext(ctx)
-		group.Go(verify)
-		group.Go(func() error { return fetch(ctx, offer.Fetch) })
+		group.Go(guard.Func(verify))
+		group.Go(guard.Func(func() error { return fetch(ctx, offer.Fetch) }))
 		err = group.Wait()
 		return p, err
 	}

@@ -190,3 +190,13 @@ func TestAPauseIsNotChargedAsWork(t *testing.T) {
 	require.Equal(t, time.Millisecond, checkingCost(time.Millisecond, pieces))
 	require.Less(t, checkingCost(time.Minute, pieces), 500*time.Millisecond)
 }
+
+func TestABidWhoseBuilderIsBlockedDuringItsSimulationIsRefused(t *testing.T) {
+	w, banned := newWorld(t), auction.Refuse(auction.BuilderNotAllowed, "blocked")
+	var refusal *auction.Refusal
+	w.launched, w.Admit = true, func(auction.PublicKey, auction.Value) (bool, *auction.Refusal) { return true, refusal }
+	w.Simulate = func(context.Context, blocksim.Block) error { refusal = banned; return nil }
+	_, err := w.run(t, submit(ethtest.NewBody(eth.Fulu, 1, 5000, 0)), nil)
+	require.Len(t, w.staged, 1)
+	require.ErrorIs(t, err, banned)
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
+	"github.com/tollgate-relay/tollgate/internal/base/testbuild"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -59,6 +60,9 @@ func TestABatchThatOutlivesItsAnswerStillSetsNewValidatorsTerms(t *testing.T) {
 }
 
 func TestTheLargestBatchOfUnchangedTermsIsConfirmedInTime(t *testing.T) {
+	if testbuild.Race() {
+		t.Skip("it counts round trips on a fake clock, which takes the race detector minutes")
+	}
 	bubble.Test(t, func(t *testing.T) {
 		n, tables := openAll(t)
 		// A tenth of the batch must take a tenth of the 10 s for which its client is kept waiting.
