@@ -6,6 +6,6 @@
 
 **Cause.** Holders refuse a banned builder's copies, but from Gloas on the copies that were staged earlier count. Nothing looked at the list between the verdict and its announcement.
 
-**Fix.** Validation asks again whether the builder may bid, as its last step. A bid that passed before its relay knew of the ban counts as saved before it ([D14](d14-limits-of-trust.md)).
+**Fix.** Validation asks again whether the builder may bid, as a staged bid's last step. A relay whose list has gone stale meanwhile refuses it too. A bid that passed before its relay knew of the ban counts as saved before it ([D14](d14-limits-of-trust.md)).
 
 **Test.** `TestABidWhoseBuilderIsBlockedDuringItsSimulationIsRefused`.

@@ -78,10 +78,6 @@ func (p *Pipeline) Run(ctx context.Context, job Job) (upload replication.Upload,
 		upload, work, err = p.run(ctx, job)
 		return err
 	})
-	// Holders refuse a banned builder's copies, but those that were staged before the ban need only this verdict to win.
-	if _, refusal := p.Admit(job.Offer.Trace.Builder, job.Offer.Trace.Value); err == nil && refusal != nil {
-		err = refusal
-	}
 	return upload, work, err
 }
 
@@ -179,13 +175,25 @@ func (p *Pipeline) run(ctx context.Context, job Job) (upload replication.Upload,
 		}))
 	}
 	job.pledge(ctx, upload, whole, proved)
-	if err = slow.Wait(); err == nil && !staged {
-		upload.NewBytes = p.Payloads.Add(upload.Bid, carried)
-	}
-	if err == nil && listed {
-		p.Payloads.Use(func(c *courier.Courier) { c.Credit(trace.Builder) })
+	if err = slow.Wait(); err == nil {
+		err = p.pass(&upload, carried, staged, listed)
 	}
 	return upload, work, err
+}
+
+// pass is the last step for a valid bid.
+func (p *Pipeline) pass(upload *replication.Upload, carried payload.Payload, staged, listed bool) error {
+	rank := &upload.Bid.Rank
+	// Holders refuse a banned builder's copies, but those that were staged before the ban need only this verdict to win.
+	if !staged {
+		upload.NewBytes = p.Payloads.Add(upload.Bid, carried)
+	} else if _, refusal := p.Admit(rank.Builder, rank.Value); refusal != nil {
+		return refusal
+	}
+	if listed {
+		p.Payloads.Use(func(c *courier.Courier) { c.Credit(rank.Builder) })
+	}
+	return nil
 }
 
 // Rerun simulates a stored bid that was sold with no verdict. Its proposer has signed its gas limit, whatever it has registered since.
