@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/records/builders"
@@ -15,7 +17,18 @@ func (r *Relay) openBuilders(founds bool) (err error) {
 		Dir: filepath.Join(r.setup.Relay.DataDir, "builders"), Self: r.setup.Self.ID, Roster: r.home().Members(), Peers: r.calls,
 		Group: &r.tables, Founds: founds, Simulated: r.simulator != nil, Writable: r.store.Writable, Logger: r.log,
 	})
+	r.notices.board.Obsolete = r.builders.IsObsolete
 	return err
+}
+
+func (r *Relay) settleLiens(oldest auction.Slot) {
+	pruned, err := r.builders.Settle(context.Background(), min(oldest, r.network.SlotAt(r.networkTime())))
+	if err != nil {
+		r.log.Warn("could not clear away ended liens, and will try again", "error", err)
+	}
+	if pruned {
+		r.driver.inspect(func(*membership.Epochs, node.Time) { r.notices.board.Sweep() })
+	}
 }
 
 // AllowsBuilder implements ingest.Backend. A relay that cannot tell yet refuses the bids, and not the stream.

@@ -122,4 +122,5 @@ func (r *Relay) forget(oldest auction.Slot) {
 	r.validator.Forget(oldest + 1)
 	r.payloads.EndSlot()
 	r.prepared.clear()
+	r.settleLiens(oldest)
 }

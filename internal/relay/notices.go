@@ -36,11 +36,12 @@ type noticeBoard struct {
 // collect comes before each event, under the driver's lock.
 func (b *noticeBoard) collect() {
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, n := range b.posted {
+	posted := b.posted
+	b.posted = nil
+	b.mu.Unlock() // the board asks the tables, which post under their own locks
+	for _, n := range posted {
 		b.board.Post(n)
 	}
-	b.posted = nil
 }
 
 // gossiped is the relay as a replicated.Gossip.

@@ -134,10 +134,18 @@ func (k *Keeper) overdue(l *lane) (sequence uint64) {
 }
 
 // withdrawBarred cuts the bids that may not be served, so that their proposer gets the next best. Every voter does so, as any may be dead.
+// A cut is for good, so it waits for the decisions that came before the bid: one of them may have ended a ban.
 func (k *Keeper) withdrawBarred() {
 	for _, parent := range k.window.Parents() {
 		for _, lane := range parent.Lanes {
-			if top := lane.Top(); k.Self.Voter && !top.IsCut() && !k.TooLate(top.Key.Slot) && k.node.Barred(top) {
+			top := lane.Top()
+			if !k.Self.Voter || top.IsCut() || k.TooLate(top.Key.Slot) {
+				continue
+			}
+			if _, seen := k.seenAt[top]; !seen {
+				k.seenAt[top] = k.Now
+			}
+			if k.Notices.CompleteAt() >= k.seenAt[top] && k.node.Barred(top) {
 				k.Withdraw(top)
 			}
 		}

@@ -11,6 +11,7 @@ package lanes
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -74,6 +75,8 @@ type Keeper struct {
 	rounds     []*round
 	lastRound  uint64
 	nextReview time.Duration
+	// seenAt has when each step was first found at the top of its lane.
+	seenAt map[*auction.Bid]time.Duration
 
 	inFlight []flight
 	yielding []*yielding
@@ -101,7 +104,7 @@ type replacement struct {
 
 // New returns a keeper that owes nothing.
 func New(h *host.Host, w *window.Window, node Node) *Keeper {
-	return &Keeper{Host: h, window: w, node: node, unanswered: map[host.RequestID]*replacement{}, nextReview: h.Now}
+	return &Keeper{Host: h, window: w, node: node, seenAt: map[*auction.Bid]time.Duration{}, unanswered: map[host.RequestID]*replacement{}, nextReview: h.Now}
 }
 
 func (k *Keeper) find(key auction.Key, builder *auction.PublicKey) *lane {
@@ -199,6 +202,7 @@ func (k *Keeper) settle(l *lane, sequence uint64) {
 // Forget drops what concerns the slots that have left the window.
 func (k *Keeper) Forget() {
 	oldest := k.window.Oldest()
+	maps.DeleteFunc(k.seenAt, func(bid *auction.Bid, _ time.Duration) bool { return bid.Key.Slot < oldest })
 	k.drop(func(l *lane) bool { return l.key.Slot < oldest })
 	k.rounds = slices.DeleteFunc(k.rounds, func(r *round) bool {
 		if r.Key.Slot < oldest {

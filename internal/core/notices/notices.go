@@ -62,6 +62,9 @@ type Page struct {
 
 // Board is one relay's notices.
 type Board struct {
+	// Obsolete, if set, reports whether another notice that this relay has posted stands for a lasting one.
+	Obsolete func(record []byte) bool
+
 	// posted is in order of arrival, and digest is the sum of its hashes.
 	posted []posting
 	has    map[auction.Hash]bool
@@ -89,7 +92,7 @@ func NewBoard(id uint32) *Board {
 // Post adds a notice that this relay already obeys. A voter must do that before it confirms the record's write.
 func (b *Board) Post(n Notice) (news bool) {
 	p := posting{Notice: n, hash: sha256.Sum256(binary.BigEndian.AppendUint64(slices.Clip(n.Record), uint64(n.Slot))), number: b.end.Next}
-	if b.has[p.hash] || b.isOver(n) {
+	if b.has[p.hash] || b.isOver(n) || b.isObsolete(n) {
 		return false
 	}
 	b.posted, b.has[p.hash] = append(b.posted, p), true
@@ -99,6 +102,10 @@ func (b *Board) Post(n Notice) (news bool) {
 }
 
 func (b *Board) isOver(n Notice) bool { return n.Slot != 0 && n.Slot < b.oldest }
+
+func (b *Board) isObsolete(n Notice) bool {
+	return n.Slot == 0 && b.Obsolete != nil && b.Obsolete(n.Record)
+}
 
 // Known describes the board to a peer.
 func (b *Board) Known(peer roster.RelayID) Known {
@@ -150,8 +157,15 @@ func (b *Board) Oldest() auction.Slot { return b.oldest }
 // Forget drops the terms of the slots before oldest.
 func (b *Board) Forget(oldest auction.Slot) {
 	b.oldest = max(b.oldest, oldest)
+	b.drop(b.isOver)
+}
+
+// Sweep drops the notices that have become obsolete.
+func (b *Board) Sweep() { b.drop(b.isObsolete) }
+
+func (b *Board) drop(isOver func(Notice) bool) {
 	b.posted = slices.DeleteFunc(b.posted, func(p posting) bool {
-		over := b.isOver(p.Notice)
+		over := isOver(p.Notice)
 		if over {
 			b.digest -= p.term()
 			delete(b.has, p.hash)

@@ -76,3 +76,17 @@ func TestALongListIsNotSentAgain(t *testing.T) {
 	ours.Forget(7)
 	require.Len(t, ours.posted, 100)
 }
+
+func TestAnObsoleteNoticeLeavesTheBoardAndNoPeerBringsItBack(t *testing.T) {
+	aged, behind, restarted := NewBoard(1), NewBoard(2), NewBoard(3)
+	lien, mark := Notice{Record: []byte("lien")}, Notice{Record: []byte("mark")}
+	aged.Post(lien)
+	behind.Post(lien)
+	aged.Post(mark)
+	restarted.Post(mark)
+	aged.Obsolete = func(record []byte) bool { return string(record) == "lien" }
+	aged.Sweep()
+	news, _ := aged.Merge(2, behind.PageFor(aged.Known(2)))
+	require.Empty(t, news)
+	require.Empty(t, aged.PageFor(restarted.Known(1)).Notices)
+}

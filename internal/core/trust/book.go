@@ -127,8 +127,9 @@ func (s Standing) Admit(value auction.Value, simulated bool) *auction.Refusal {
 type Book struct {
 	pages      map[auction.PublicKey]*page
 	mostLodged map[auction.PublicKey]auction.Value
-	// liens are those in force.
-	liens []auction.Pledge
+	// liens are those in force, and allLiens counts the ended ones too.
+	liens    []auction.Pledge
+	allLiens int
 }
 
 type page struct {
@@ -140,7 +141,7 @@ type page struct {
 // Merge takes in entries, and returns those that were news.
 func (b *Book) Merge(entries ...Entry) (news []Entry) {
 	for _, e := range entries {
-		if e.Version <= b.versions(e.Builder)[e.Decision] {
+		if e.Version <= b.versions(e.Builder)[e.Decision] || b.IsSettled(e.Decision) {
 			continue
 		}
 		if b.pages == nil {
@@ -155,7 +156,13 @@ func (b *Book) Merge(entries ...Entry) (news []Entry) {
 		if p.inForce[e.Decision] = e.Version; !e.InForce() {
 			delete(p.inForce, e.Decision)
 		}
-		if p.versions[e.Decision], news = e.Version, append(news, e); e.Kind != Sighting {
+		if e.isLien() && p.versions[e.Decision] == 0 {
+			b.allLiens++
+		}
+		if p.versions[e.Decision] = e.Version; e.Decision == markOf(e.Builder) {
+			b.dropSettled(p)
+		}
+		if news = append(news, e); e.Kind != Sighting {
 			p.standing = standingOf(p.inForce)
 		}
 	}

@@ -33,3 +33,20 @@ func TestAPledgeThatMayNoLongerBeSoldGivesWayToTheNextBest(t *testing.T) {
 		})
 	}
 }
+
+// The voter is told of the bid, but cannot ask for the decisions that it has missed.
+func TestAVoterThatHasMissedAReinstatementCutsNothing(t *testing.T) {
+	tellOfThree(t, func(s story) {
+		key, behind := s.open(1), s.relays[4]
+		s.runFor(staleLimit)
+		behind.book.Merge(trust.Suspend(builderKey(1), 0))
+		s.cut(only(behind), only(behind).others, 900*ms)
+		s.runFor(200 * ms)
+		s.writeNotices(0, 1, only(behind).others)
+		b := s.store(key, 100, 1, s.relays[0])
+		s.runWhile(func() bool { return len(behind.process.obeys) == 0 })
+		behind.book.Merge(behind.book.Reinstate(builderKey(1))...)
+		s.runFor(2 * staleLimit)
+		s.serves(s.relays[0], b)
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -69,6 +70,9 @@ type List struct {
 	book trust.Book
 	// digested is the book's digest, or nil if the book has changed since.
 	digested *uint64
+	// changes counts the book's, and pruned is the digest of the marks by which the disk was last pruned.
+	changes uint64
+	pruned  atomic.Uint64
 	// file is the roster file that was last loaded.
 	file trust.File
 	// unsaved are this relay's own decisions that no quorum has confirmed.
@@ -81,7 +85,7 @@ func Open(c Config) (l *List, err error) {
 	l = &List{config: c, caughtUp: make(chan struct{}), work: wait.NewSignal()}
 	l.table, err = replicated.Open(replicated.Config{
 		Name: "builders", Dir: filepath.Join(c.Dir, "decisions"), Self: c.Self, Roster: c.Roster, Peers: c.Peers, Group: c.Group,
-		Key: keyOf, Load: l.Heed, Offered: l.Heed, Merge: later, Writable: c.Writable, Logger: c.Logger,
+		Key: keyOf, Load: l.Heed, Offered: l.Heed, Merge: later, Needless: l.isSettled, Writable: c.Writable, Logger: c.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -108,7 +112,7 @@ func (l *List) CountsAmong(members *roster.Roster) bool { return l.table.CountsA
 
 // report is called for each change to the book, under l.mu.
 func (l *List) report(e trust.Entry) {
-	l.digested = nil
+	l.digested, l.changes = nil, l.changes+1
 	l.config.Group.Post(noticesOf(e)[0])
 	if l.hasCaughtUp() {
 		l.config.Logger.Info("a decision about a builder changed", "builder", e.Builder.String(), "kind", e.Kind, "in_force", e.InForce(), "note", trust.Printable(e.Note))

@@ -26,6 +26,9 @@ func (l *List) Lodged(rank *auction.Rank) (lodged trust.Lodging) {
 // Record puts a relay's own decision in force, and returns once it is on this relay's disk. A quorum's follow, unless it is to wait for those too.
 func (l *List) Record(e trust.Entry, toQuorum bool) error {
 	records := encode(l.decide(func(*trust.Book) []trust.Entry { return []trust.Entry{e} }))
+	if e.InForce() && l.isSettled(records[0]) {
+		return errSettled
+	}
 	if !toQuorum {
 		return l.table.Absorb(records)
 	}

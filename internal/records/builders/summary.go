@@ -38,14 +38,21 @@ func (l *List) Summary() Summary {
 	return s
 }
 
-// digest is worked out once for each change.
+// digest is worked out once for each change, and not under the lock that headers need.
 func (l *List) digest() uint64 {
+	l.mu.RLock()
+	known, asOf := l.digested, l.changes
+	l.mu.RUnlock()
+	if known != nil {
+		return *known
+	}
+	digest := digestOf(l.records())
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.digested == nil {
-		l.digested = new(digestOf(encode(l.book.Entries())))
+	if l.changes == asOf {
+		l.digested = &digest
 	}
-	return *l.digested
+	return digest
 }
 
 func digestOf(records [][]byte) (sum uint64) {

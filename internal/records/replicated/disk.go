@@ -57,14 +57,18 @@ type summary struct {
 	Count  uint32
 }
 
-// replace accounts for a change. Before is nil for a new key.
+// replace accounts for a change. Before is nil for a new key, and after for one that is deleted.
 func (s *summary) replace(before, after []byte) {
 	if before == nil {
 		s.Count++
 	} else {
 		s.Digest ^= digestOf(before)
 	}
-	s.Digest ^= digestOf(after)
+	if after == nil {
+		s.Count--
+	} else {
+		s.Digest ^= digestOf(after)
+	}
 }
 
 func digestOf(record []byte) uint64 {
@@ -204,6 +208,9 @@ type change struct{ before, after []byte }
 
 // merge returns, once they are synced, the records that it changed, and the ones that now differ from what was offered.
 func (t *Table) merge(records [][]byte) (changed, differing [][]byte, err error) {
+	if t.config.Needless != nil {
+		records = slices.DeleteFunc(slices.Clone(records), t.config.Needless)
+	}
 	offered, err := t.byKey(records)
 	if err != nil || len(offered) == 0 {
 		return nil, nil, err
@@ -281,7 +288,10 @@ func (t *Table) write(changes map[string]change) error {
 			if touched[b] == nil {
 				touched[b] = new(t.summaries.get(b))
 			}
-			touched[b].replace(c.before, c.after)
+			if touched[b].replace(c.before, c.after); c.after == nil {
+				err = errors.Join(err, batch.Delete(recordKey([]byte(key)), nil))
+				continue
+			}
 			err = errors.Join(err, batch.Set(recordKey([]byte(key)), c.after, nil))
 			if t.config.Index != nil {
 				err = errors.Join(err, t.config.Index(batch, c.before, c.after))

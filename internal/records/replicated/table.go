@@ -58,6 +58,8 @@ type Config struct {
 	Load func(record []byte)
 	// Offered, if set, is given each record before it is merged, whether or not the disk then takes it.
 	Offered func(record []byte)
+	// Needless, if set, reports whether another record stands for this one. It is then not stored, and Prune deletes it.
+	Needless func(record []byte) bool
 	// Writable stops all writes while it returns false.
 	Writable func() bool
 	Options  *pebble.Options
