@@ -80,7 +80,7 @@ func (r *Relay) applyRetention(ctx context.Context) {
 		now := r.now()
 		before := r.timetable.KeepFrom(reach.Follow(r.auctions.Newest(), now.Wall, now.Mono))
 		if r.archive.filler != nil {
-			before = r.archive.filler.Secure(before)
+			before = r.repairer.Archived(before, r.archive.filler.Secure)
 		}
 		if err := r.repairer.Expire(before); err != nil {
 			r.log.Warn("could not delete old bids", "error", err)

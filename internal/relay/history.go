@@ -17,8 +17,9 @@ import (
 // archivePercent is the share of the link that uploads to the archive may take, between bursts of bids.
 const archivePercent = 50
 
-// archived is the relay's archive. Both parts are nil if it has none.
+// archived is the relay's archive. Its filler and reader are nil if it has none.
 type archived struct {
+	closed archive.ClosedStore
 	filler *archive.Filler
 	reader *archive.Reader
 }
@@ -58,6 +59,10 @@ func (r savedBids) Get(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
 		}
 	}
 	return bid, p, err
+}
+
+func (r savedBids) IsDistant(ref auction.Ref) bool {
+	return r.isArchived(ref.Slot) && len(r.store.Lacks([]auction.Ref{ref})) > 0
 }
 
 func (r savedBids) find(slot auction.Slot, blockHash auction.Hash) (valid, staged []*auction.Bid, err error) {

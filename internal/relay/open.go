@@ -20,6 +20,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/backup"
 	"github.com/tollgate-relay/tollgate/internal/ops/directory"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
+	"github.com/tollgate-relay/tollgate/internal/payload/archive"
 	"github.com/tollgate-relay/tollgate/internal/payload/repairer"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
@@ -158,11 +159,14 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 }
 
 func (r *Relay) openStore(ctx context.Context, head auction.Slot) (bids *store.Store, err error) {
+	r.archive.closed = archive.ClosedStore{Shelf: r.setup.Shelf, Network: r.network.ID(), Dir: r.bidsDir()}
 	options := store.Options{Network: r.network.ID(), Logger: r.log, Fault: r.faults.disk}
 	err = r.awaitDisk(ctx, head, func() (err error) {
-		bids, err = store.Open(r.bidsDir(), options)
-		options.KeepFrom = r.keepFromAtStart(head)
-		return err
+		var heldBack error
+		if bids, err = store.Open(r.bidsDir(), options); kv.IsDiskFault(err) {
+			options.KeepFrom, heldBack = r.keepFromAtStart(ctx, head)
+		}
+		return errors.Join(err, heldBack)
 	})
 	return bids, err
 }
@@ -177,12 +181,13 @@ func (r *Relay) checkStoredChain(network *eth.Network) error {
 	return nil
 }
 
-// keepFromAtStart is for a disk that retention may free. The chain and the clock must both have passed a slot.
-func (r *Relay) keepFromAtStart(head auction.Slot) auction.Slot {
-	if r.setup.Shelf != nil {
-		return 0 // nothing yet shows what the archive has
+// keepFromAtStart is for a disk that retention may free. The chain and the clock must both have passed a slot, and any archive must have it.
+func (r *Relay) keepFromAtStart(ctx context.Context, head auction.Slot) (auction.Slot, error) {
+	before := r.timetable.KeepFrom(min(head, r.network.SlotAt(r.wallClock())))
+	if r.setup.Shelf == nil {
+		return before, nil
 	}
-	return r.timetable.KeepFrom(min(head, r.network.SlotAt(r.wallClock())))
+	return r.archive.closed.Secured(ctx, before)
 }
 
 // awaitDisk opens a part of the data folder, and waits out a disk that is full or failing, as a running relay would.
@@ -194,7 +199,8 @@ func (r *Relay) awaitDisk(ctx context.Context, head auction.Slot, open func() er
 			return err
 		}
 		if r.store != nil {
-			err = errors.Join(err, r.store.Abandon(r.keepFromAtStart(head)))
+			before, heldBack := r.keepFromAtStart(ctx, head)
+			err = errors.Join(err, heldBack, r.store.Abandon(before))
 		}
 		r.phase.Store(auction.Refuse(auction.Unavailable, "waiting for the disk to take writes"))
 		r.log.Error("the disk takes no writes", "error", err)

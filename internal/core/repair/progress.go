@@ -53,6 +53,9 @@ func (m *Machine) Progress(now time.Duration) Progress {
 	return Progress{Pending: pending, CaughtUp: !m.behind, Resumed: m.resumed, Whole: whole, AwaitsLeaver: m.past.Untraced || slices.ContainsFunc(m.past.Former, m.needs)}
 }
 
+// Votes reports whether audits may give this relay copies.
+func (m *Machine) Votes() bool { return m.votes() }
+
 // Mark returns what the disk should keep for the next run's Config.
 func (m *Machine) Mark() uint64 { return m.mark }
 

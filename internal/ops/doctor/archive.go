@@ -2,28 +2,15 @@ package doctor
 
 import (
 	"context"
-	"errors"
-	"strings"
-	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/payload/archive"
 )
 
-const archivePatience = 10 * time.Second
-
-// checkArchive leaves one small object behind, since a relay's key need not be able to delete.
 func (e *exam) checkArchive(ctx context.Context) {
-	shelf := e.setup.Shelf
-	if shelf == nil {
+	if e.setup.Shelf == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, archivePatience)
-	defer cancel()
-	const folder, name, text = "doctor/", "doctor/probe", "tollgate doctor wrote this\n"
-	err := shelf.Put(ctx, name, int64(len(text)), strings.NewReader(text))
-	if err == nil {
-		_, err = shelf.List(ctx, folder)
-		err = errors.Join(err, shelf.Read(ctx, name, make([]byte, len(text)), 0))
-	}
-	if err != nil {
+	if err := archive.Probe(ctx, e.setup.Shelf); err != nil {
 		e.fail("archive", err.Error(), "make the folder or the bucket, and let this relay write, list and read it")
 		return
 	}

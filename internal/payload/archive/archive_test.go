@@ -95,7 +95,7 @@ func testShelf(t *testing.T, shelf archive.Shelf) {
 	require.ErrorIs(t, err, store.ErrNotFound, "it is of another chain")
 
 	broken := io.MultiReader(strings.NewReader("half"), iotest.ErrReader(errors.New("cut")))
-	require.Error(t, shelf.Put(t.Context(), "torn/object", 8, broken))
+	require.Error(t, shelf.Put(t.Context(), "torn/object", 8, broken, nil))
 	sizes, err := shelf.List(t.Context(), "torn/")
 	require.NoError(t, err)
 	assert.Empty(t, sizes)

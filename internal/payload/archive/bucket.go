@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"encoding/base64"
 	"io"
 	"net/url"
 	"strings"
@@ -34,8 +35,9 @@ func NewBucket(location string, key Key) (*Bucket, error) {
 }
 
 // Put implements Shelf. A volume is under the 5 GB of one request, and parts would be sent in unpaced bursts.
-func (b *Bucket) Put(ctx context.Context, name string, size int64, content io.Reader) error {
-	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, content, size, minio.PutObjectOptions{DisableMultipart: true})
+// A bucket with Object Lock insists on a checksum, and MD5 is the one that every server knows.
+func (b *Bucket) Put(ctx context.Context, name string, size int64, content io.Reader, md5 []byte) error {
+	_, err := minio.Core{Client: b.client}.PutObject(ctx, b.name, b.prefix+name, content, size, base64.StdEncoding.EncodeToString(md5), "", minio.PutObjectOptions{})
 	return err
 }
 

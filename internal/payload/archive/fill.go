@@ -2,9 +2,11 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +25,10 @@ const (
 	callLimit = 10 * time.Second
 	// slowest is the rate below which an upload counts as failed, in bytes a second.
 	slowest = 256 << 10
+	// maxSlip is how many slots the archive may lose on the chain before that is reported.
+	maxSlip = 8
+	// maxHung is how many calls may hang before no more are made.
+	maxHung = 4
 )
 
 // Config is what a Filler works with.
@@ -44,10 +50,19 @@ type Filler struct {
 	// Retention would delete the slots below wanted, and may delete those below secured.
 	wanted, secured atomic.Uint64
 	problem         atomic.Pointer[string]
+	// leastLag is the closest that this archive has been to the chain, in slots. One that is still gaining is not too slow.
+	leastLag atomic.Uint64
+	calls    chan struct{}
+	// recognized is set once this run has checked that the bookmark is this archive's. Only Run uses it.
+	recognized bool
 }
 
 // NewFiller returns one that is yet to be run.
-func NewFiller(config Config) *Filler { return &Filler{config: config} }
+func NewFiller(config Config) *Filler {
+	f := &Filler{config: config, calls: make(chan struct{}, maxHung)}
+	f.leastLag.Store(math.MaxInt64)
+	return f
+}
 
 // Secure asks for the slots before one to be archived, and returns how far that is known to be done. It never waits.
 func (f *Filler) Secure(before auction.Slot) auction.Slot {
@@ -55,10 +70,12 @@ func (f *Filler) Secure(before auction.Slot) auction.Slot {
 	return min(before, auction.Slot(f.secured.Load()))
 }
 
-// Status returns the first slot that has yet to be archived, and why the last try failed, if it did.
+// Status returns the first slot that has yet to be archived, and why the archive is failing, if it is.
 func (f *Filler) Status() (next auction.Slot, problem string) {
 	if failed := f.problem.Load(); failed != nil {
 		problem = *failed
+	} else if lag := f.lag(); lag > f.leastLag.Load()+maxSlip {
+		problem = fmt.Sprintf("as fast as bids come: it is %d slots behind", lag)
 	}
 	return f.next(), problem
 }
@@ -67,12 +84,25 @@ func (f *Filler) next() auction.Slot {
 	return auction.Slot(max(f.config.Store.Bookmark(store.Archived), f.secured.Load()))
 }
 
+func (f *Filler) settled() auction.Slot { return max(f.config.Closed(), settleSlots) - settleSlots }
+
+func (f *Filler) lag() uint64 {
+	next := f.next()
+	return uint64(max(f.settled(), next) - next)
+}
+
 // Run works until ctx ends.
 func (f *Filler) Run(ctx context.Context) {
+	if f.config.Store.Bookmark(store.WitnessName) == 0 {
+		f.startOver()
+	}
 	for pause := time.Duration(0); wait.For(ctx, pause); {
 		switch worked, err := f.step(ctx); {
 		case ctx.Err() != nil:
 			return
+		case errors.Is(err, errAnother):
+			f.config.Logger.Warn("filling the archive from the start", "because", err)
+			f.startOver()
 		case err != nil:
 			f.config.Logger.Warn("could not archive a slot; it stays on this disk", "error", err)
 			f.problem.Store(new(err.Error()))
@@ -87,11 +117,18 @@ func (f *Filler) Run(ctx context.Context) {
 }
 
 func (f *Filler) step(ctx context.Context) (worked bool, err error) {
+	defer func() { f.leastLag.Store(min(f.leastLag.Load(), f.lag())) }()
+	if !f.recognized {
+		if err := f.recognize(ctx); err != nil {
+			return false, fmt.Errorf("slot %d: %w", f.next(), err)
+		}
+		f.recognized = true
+	}
 	secured, worked, err := f.advance(ctx, auction.Slot(f.secured.Load()), auction.Slot(f.wanted.Load()))
 	if f.secured.Store(uint64(secured)); worked || err != nil {
 		return worked, err
 	}
-	settled := max(f.config.Closed(), settleSlots) - settleSlots
+	settled := f.settled()
 	// A clock that ran ahead may have taken the bookmark with it.
 	next, worked, err := f.advance(ctx, min(f.next(), settled), settled)
 	if next != f.next() {
@@ -117,20 +154,46 @@ func (f *Filler) advance(ctx context.Context, from, end auction.Slot) (next auct
 	return slot + 1, true, nil
 }
 
+func (f *Filler) list(ctx context.Context, slot auction.Slot) (map[string]int64, error) {
+	return list(ctx, f.calls, f.config.Shelf, folderOf(f.config.Network, slot))
+}
+
 func (f *Filler) shelve(ctx context.Context, slot auction.Slot) error {
-	folder := folderOf(f.config.Network, slot)
-	listing, cancel := context.WithTimeout(ctx, callLimit)
-	defer cancel()
-	sizes, err := f.config.Shelf.List(listing, folder)
+	disk := f.config.Store
+	sizes, err := f.list(ctx, slot)
 	if err != nil {
 		return err
 	}
-	return f.config.Store.Volumes(slot, func(name string, size int64, content io.Reader) error {
-		if sizes[name] == size {
+	eachMissing := func(add func(name string, size int64, content func() io.Reader) error) error {
+		return disk.Volumes(slot, func(name string, size int64, content func() io.Reader) error {
+			if sizes[name] != size {
+				if err := add(name, size, content); err != nil {
+					return err
+				}
+			}
+			f.witness(slot, name)
 			return nil
-		}
-		ctx, cancel := context.WithTimeout(ctx, callLimit+time.Duration(size/slowest)*time.Second)
-		defer cancel()
-		return f.config.Shelf.Put(ctx, folder+name, size, f.config.Pace.Reader(ctx, content))
+		})
+	}
+	if eachMissing(func(string, int64, func() io.Reader) error { return store.ErrNotFound }) == nil {
+		return nil // and its packs need not be read
+	} else if err := f.recognize(ctx); err != nil {
+		return err
+	} else if err := disk.Scrub(slot, func(int) bool { return true }); err != nil {
+		return err
+	}
+	return eachMissing(func(name string, size int64, content func() io.Reader) error {
+		return f.upload(ctx, folderOf(f.config.Network, slot)+name, size, content)
 	})
+}
+
+func (f *Filler) upload(ctx context.Context, name string, size int64, content func() io.Reader) error {
+	digest, err := digestOf(content())
+	if err != nil {
+		return err
+	}
+	_, err = within(ctx, callLimit+time.Duration(size/slowest)*time.Second, f.calls, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, f.config.Shelf.Put(ctx, name, size, f.config.Pace.Reader(ctx, content()), digest)
+	})
+	return err
 }

@@ -24,7 +24,7 @@ func (f Folder) path(name string) (string, error) {
 }
 
 // Put implements Shelf.
-func (f Folder) Put(_ context.Context, name string, size int64, content io.Reader) error {
+func (f Folder) Put(_ context.Context, name string, size int64, content io.Reader, _ []byte) error {
 	path, err := f.path(name)
 	if err != nil {
 		return err

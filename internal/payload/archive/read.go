@@ -9,7 +9,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
@@ -21,6 +23,7 @@ import (
 const (
 	maxReads      = 8
 	volumesAtOnce = 16
+	maxFindings   = 64
 	// contentsMemory bounds the volumes' rows that are remembered.
 	contentsMemory = 8 << 20
 )
@@ -29,9 +32,11 @@ const (
 type Reader struct {
 	shelf   Shelf
 	network [32]byte
-	reads   chan struct{}
+	// reads and searching hold a place for each that is under way.
+	reads, searching chan struct{}
 	// searches joins the repeats of a peer's question.
 	searches singleflight.Group
+	found    *lru.Cache[string, finding]
 
 	mu         sync.Mutex
 	contents   map[string]store.Contents
@@ -40,12 +45,20 @@ type Reader struct {
 
 // NewReader reads one chain's bids.
 func NewReader(shelf Shelf, network [32]byte) *Reader {
-	return &Reader{shelf: shelf, network: network, reads: make(chan struct{}, maxReads), contents: map[string]store.Contents{}}
+	return &Reader{
+		shelf: shelf, network: network, reads: make(chan struct{}, maxReads), searching: make(chan struct{}, maxReads),
+		found: lru.NewCache[string, finding](maxFindings), contents: map[string]store.Contents{},
+	}
 }
 
 type hit struct {
 	store.Shelved
 	in object
+}
+
+type finding struct {
+	hits []hit
+	at   time.Time
 }
 
 // Find returns the bids for a block. It says that there are none only if it could read all that the archive has of the slot.
@@ -69,7 +82,7 @@ func (r *Reader) Get(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
 		if h.Bid().Ref() != ref {
 			continue
 		}
-		p, err := within(r.reads, func(ctx context.Context) (payload.Payload, error) { return h.Payload(h.in.blocks(ctx)) })
+		p, err := within(context.Background(), callLimit, r.reads, func(ctx context.Context) (payload.Payload, error) { return h.Payload(h.in.reader(ctx)) })
 		if err == nil {
 			return h.Bid(), p, nil
 		} else if failed = fmt.Errorf("%s: %w", h.in.name, err); errors.Is(err, context.DeadlineExceeded) {
@@ -79,35 +92,21 @@ func (r *Reader) Get(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
 	return nil, nil, cmp.Or(failed, store.ErrNotFound)
 }
 
-// within gives up on work that hangs, as a read of a network mount may. The work keeps its place until it ends.
-func within[T any](places chan struct{}, work func(context.Context) (T, error)) (none T, _ error) {
-	ctx, cancel := context.WithTimeout(context.Background(), callLimit)
-	defer cancel()
-	select {
-	case places <- struct{}{}:
-	case <-ctx.Done():
-		return none, ctx.Err()
-	}
-	var result T
-	done := make(chan error, 1)
-	go func() {
-		defer func() { <-places }()
-		var err error
-		result, err = work(ctx)
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return result, err
-	case <-ctx.Done():
-		return none, ctx.Err()
-	}
-}
-
+// search remembers what it finds for a while, since a read-back asks again and again until it has the payload.
 func (r *Reader) search(slot auction.Slot, blockHash auction.Hash) ([]hit, error) {
 	folder := folderOf(r.network, slot)
-	hits, err, _ := r.searches.Do(folder+blockHash.String(), func() (any, error) {
-		return within(r.reads, func(ctx context.Context) ([]hit, error) { return r.searchFolder(ctx, folder, blockHash) })
+	key := folder + blockHash.String()
+	hits, err, _ := r.searches.Do(key, func() (any, error) {
+		if known, ok := r.found.Get(key); ok && time.Since(known.at) < callLimit {
+			return known.hits, nil
+		}
+		return within(context.Background(), callLimit, r.searching, func(ctx context.Context) ([]hit, error) {
+			hits, err := r.searchFolder(ctx, folder, blockHash)
+			if err == nil && len(hits) > 0 {
+				r.found.Add(key, finding{hits, time.Now()})
+			}
+			return hits, err
+		})
 	})
 	return hits.([]hit), err
 }
@@ -127,7 +126,7 @@ func (r *Reader) searchFolder(ctx context.Context, folder string, blockHash auct
 		volumes.Go(func() error {
 			in := object{r.shelf, folder + name, sizes[name]}
 			contents, unreadable := r.contentsOf(ctx, in)
-			found, err := contents.Find(in.direct(ctx), blockHash)
+			found, err := contents.Find(in.reader(ctx), blockHash)
 			for _, shelved := range found {
 				hits[i] = append(hits[i], hit{shelved, in})
 			}
@@ -148,7 +147,7 @@ func (r *Reader) contentsOf(ctx context.Context, volume object) (store.Contents,
 	if known {
 		return contents, nil
 	}
-	contents, err := store.ReadContents(volume.direct(ctx), volume.size)
+	contents, err := store.ReadContents(volume.reader(ctx), volume.size)
 	if err != nil {
 		return nil, err
 	}

@@ -6,8 +6,12 @@ package archive
 
 import (
 	"context"
+	"crypto/md5" //nolint:gosec // S3's check against damage on the way
+	"errors"
 	"fmt"
 	"io"
+	"strings"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -15,7 +19,7 @@ import (
 // Shelf is a place for objects that are written once. Their names are paths with slashes.
 type Shelf interface {
 	// Put returns nil only once all of an object is durable. No part of one is ever listed.
-	Put(ctx context.Context, name string, size int64, content io.Reader) error
+	Put(ctx context.Context, name string, size int64, content io.Reader, md5 []byte) error
 	// List returns the size of each object in a folder, by its name within that.
 	List(ctx context.Context, folder string) (map[string]int64, error)
 	// Read fills a buffer from an offset, or fails.
@@ -26,4 +30,53 @@ const slotsPerFolder = 8192
 
 func folderOf(network [32]byte, slot auction.Slot) string {
 	return fmt.Sprintf("chain-%x/%d/%d/", network[:8], slot-slot%slotsPerFolder, slot)
+}
+
+func list(ctx context.Context, places chan struct{}, shelf Shelf, folder string) (map[string]int64, error) {
+	return within(ctx, callLimit, places, func(ctx context.Context) (map[string]int64, error) { return shelf.List(ctx, folder) })
+}
+
+func digestOf(content io.Reader) ([]byte, error) {
+	digest := md5.New() //nolint:gosec // as above
+	_, err := io.Copy(digest, content)
+	return digest.Sum(nil), err
+}
+
+// Probe writes, lists and reads a small object. It leaves that behind, since a relay's key need not be able to delete.
+func Probe(ctx context.Context, shelf Shelf) error {
+	const folder, name, text = "doctor/", "doctor/probe", "tollgate doctor wrote this\n"
+	_, err := within(ctx, callLimit, make(chan struct{}, 1), func(ctx context.Context) (map[string]int64, error) {
+		digest, _ := digestOf(strings.NewReader(text))
+		if err := shelf.Put(ctx, name, int64(len(text)), strings.NewReader(text), digest); err != nil {
+			return nil, err
+		}
+		sizes, err := shelf.List(ctx, folder)
+		return sizes, errors.Join(err, shelf.Read(ctx, name, make([]byte, len(text)), 0))
+	})
+	return err
+}
+
+// within gives up on work that hangs, as any use of a network mount may. The work keeps its place until it ends.
+func within[T any](ctx context.Context, limit time.Duration, places chan struct{}, work func(context.Context) (T, error)) (none T, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	select {
+	case places <- struct{}{}:
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+	var result T
+	done := make(chan error, 1)
+	go func() {
+		defer func() { <-places }()
+		var err error
+		result, err = work(ctx)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
 }

@@ -19,6 +19,9 @@ const (
 	Scrubbed Bookmark = 's'
 	// Archived is the slot up to which the archive has been filled.
 	Archived Bookmark = 'a'
+	// WitnessSlot and WitnessName are the slot of the newest volume in that archive, and a hash of its name.
+	WitnessSlot Bookmark = 'v'
+	WitnessName Bookmark = 'w'
 	// Missed is the slot before which bids had expired when this disk was last filled, so that repair brought it none.
 	Missed Bookmark = 'm'
 	// MissedAt is one more than the slot of the refill or change of roster that Missed is known for.

@@ -116,6 +116,10 @@ func (r reader) check(at place) error {
 
 // payload reads a bid's pieces, and checks them against its root. It expands a delta, unless seen is set, as it is for a copy of many bids.
 func (r reader) payload(e *entry, seen map[extent]payload.Piece) (payload.Payload, error) {
+	return r.assemble(e, func(extents []extent) (payload.Payload, error) { return r.pieces(extents, seen) }, seen == nil)
+}
+
+func (r reader) assemble(e *entry, pieces func([]extent) (payload.Payload, error), expand bool) (payload.Payload, error) {
 	manifest, err := r.read(extent{e.Place.Manifest, e.Place.End - e.Place.Manifest})
 	if err != nil {
 		return nil, err
@@ -124,11 +128,11 @@ func (r reader) payload(e *entry, seen map[extent]payload.Piece) (payload.Payloa
 	if !ok {
 		return nil, fmt.Errorf("%w: its manifest does not parse", ErrCorrupt)
 	}
-	p, err := r.pieces(extents, seen)
+	p, err := pieces(extents)
 	if err != nil {
 		return nil, err
 	}
-	if seen == nil {
+	if expand {
 		p, err = p.Expand()
 	}
 	if err != nil || p.Root() != e.Bid.Root {

@@ -93,8 +93,8 @@ func TestImportedBidsSharePiecesAndOutliveAPowerCut(t *testing.T) {
 func volumeOf(t testing.TB, blocks ...storetest.Block) (volume []byte) {
 	s := storetest.Open(t, store.Options{})
 	put(t, s, blocks...)
-	require.NoError(t, s.Volumes(7, func(_ string, size int64, content io.Reader) (err error) {
-		volume, err = io.ReadAll(content)
+	require.NoError(t, s.Volumes(7, func(_ string, size int64, content func() io.Reader) (err error) {
+		volume, err = io.ReadAll(content())
 		require.Len(t, volume, int(size))
 		return err
 	}))

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"io"
 	"math"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -30,12 +33,12 @@ const (
 // VolumeSuffix ends the name of every volume.
 const VolumeSuffix = ".volume"
 
-// Volumes scrubs a slot, and lends each of its packs as a volume. A name stands for one content.
-// A pack whose reads fail counts as no copy, and is left out.
-func (s *Store) Volumes(slot auction.Slot, use func(name string, size int64, content io.Reader) error) error {
-	if err := s.Scrub(slot, func(int) bool { return true }); err != nil {
-		return err
-	}
+// volumeName has a pack's id, how much of it the volume holds, and its number of bids.
+const volumeName = "%016x-%d-%d" + VolumeSuffix
+
+// Volumes lends each of a slot's packs as a volume, which content reads from its start. A name stands for one content.
+// It checks no bytes, so Scrub comes before a copy. A pack whose reads have failed counts as no copy, and is left out.
+func (s *Store) Volumes(slot auction.Slot, use func(name string, size int64, content func() io.Reader) error) error {
 	entries, err := s.entries(keyOf(bidPrefix, slot))
 	entries = slices.DeleteFunc(entries, s.damage.isUnreadable)
 	slices.SortFunc(entries, byPlace)
@@ -44,11 +47,12 @@ func (s *Store) Volumes(slot auction.Slot, use func(name string, size int64, con
 		for n < len(entries) && entries[n].Place.Pack == entries[0].Place.Pack {
 			n++
 		}
-		last, tail := entries[n-1], volumeTail(entries[:n])
-		err = s.files.reading(slot, last.Place.Pack, func(pack reader) error {
-			end := int64(last.Place.End)
-			name := fmt.Sprintf("%016x-%d-%d%s", last.Place.Pack, end, n, VolumeSuffix)
-			return use(name, end+int64(len(tail)), io.MultiReader(io.NewSectionReader(pack, 0, end), bytes.NewReader(tail)))
+		last, tail := entries[n-1].Place, volumeTail(entries[:n])
+		err = s.files.reading(slot, last.Pack, func(pack reader) error {
+			name := fmt.Sprintf(volumeName, last.Pack, last.End, n)
+			return use(name, int64(last.End)+int64(len(tail)), func() io.Reader {
+				return io.MultiReader(io.NewSectionReader(pack, 0, int64(last.End)), bytes.NewReader(tail))
+			})
 		})
 		entries = entries[n:]
 	}
@@ -128,7 +132,43 @@ func (c Contents) Find(volume io.ReaderAt, blockHash auction.Hash) (found []Shel
 // Bid returns it without its payload.
 func (b Shelved) Bid() *auction.Bid { return &b.entry.Bid }
 
-// Payload reads the bid's payload from its volume, and verifies and expands it.
+// Payload reads the bid's payload from its volume, several parts at once, and verifies and expands it.
 func (b Shelved) Payload(volume io.ReaderAt) (payload.Payload, error) {
-	return reader{volume}.payload(b.entry, nil)
+	return reader{volume}.assemble(b.entry, reader{volume}.gather, true)
+}
+
+// A bid's pieces lie all over its pack, and a request for each run of them in turn would take seconds.
+const (
+	maxSpan     = 4 << 20
+	spansAtOnce = 8
+)
+
+// gather is pieces for a reader that is far away.
+func (r reader) gather(extents []extent) (payload.Payload, error) {
+	pieces, order := make(payload.Payload, len(extents)), make([]int, len(extents))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(extents[a].offset, extents[b].offset) })
+	var reads errgroup.Group
+	reads.SetLimit(spansAtOnce)
+	for len(order) > 0 {
+		span, n := extents[order[0]], 1
+		for ; n < len(order) && extents[order[n]].end()-span.offset <= maxSpan; n++ {
+			span.size = max(span.size, extents[order[n]].end()-span.offset)
+		}
+		within := order[:n]
+		reads.Go(func() error {
+			data, err := r.read(span)
+			if err != nil {
+				return err
+			}
+			for _, i := range within {
+				pieces[i] = payload.NewPiece(slices.Clone(data[extents[i].offset-span.offset:][:extents[i].size]))
+			}
+			return nil
+		})
+		order = order[n:]
+	}
+	return pieces, reads.Wait()
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,5 +55,41 @@ func TestNothingUrgentWaitsForTheBackgroundsReads(t *testing.T) {
 		w.run(100*time.Millisecond + oneWay)
 		assert.Contains(t, to.arrivals(), "signed block")
 		w.run(time.Minute)
+	})
+}
+
+// slowArchive has one bid at hand, and takes five seconds for any other.
+type slowArchive struct {
+	Disk
+	near  auction.Ref
+	reads atomic.Int32
+}
+
+func (a *slowArchive) IsDistant(ref auction.Ref) bool { return ref != a.near }
+
+func (a *slowArchive) Get(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
+	if a.reads.Add(1); a.IsDistant(ref) {
+		time.Sleep(5 * time.Second)
+	}
+	return a.Disk.Get(ref)
+}
+
+func TestNoReadOfTheDiskWaitsForTheArchive(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		from, to, blocks := w.start(neighbour), w.start(holder), successive(5)
+		archive := &slowArchive{Disk: from.disk, near: blocks[0].Ref()}
+		from.Endpoint.disk = archive
+		for _, b := range blocks {
+			require.NoError(t, from.disk.Put(b.Bid, b.Payload, time.Now()))
+		}
+		for i := range 8 {
+			from.Send(placement.At(holder), blocks[1+i%4].Ref(), []byte("archived"), transport.Background, nil)
+		}
+		from.Send(placement.At(holder), archive.near, []byte("recent"), transport.Background, nil)
+		w.run(oneWay)
+		assert.Equal(t, []string{"recent"}, to.arrivals())
+		w.run(time.Minute)
+		assert.Contains(t, to.arrivals(), "archived")
+		assert.EqualValues(t, len(blocks), archive.reads.Load())
 	})
 }

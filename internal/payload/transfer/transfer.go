@@ -21,6 +21,8 @@ const (
 	TableBytes = 160 << 20
 	// maxQueued bounds each of the queues.
 	maxQueued = 1024
+	// maxDistant bounds the reads from far away, and those that wait for each.
+	maxDistant = 64
 )
 
 // Network is the part of a transport that an endpoint uses.
@@ -32,6 +34,11 @@ type Network interface {
 // Disk is the part of a store that an endpoint uses.
 type Disk interface {
 	Get(auction.Ref) (*auction.Bid, payload.Payload, error)
+}
+
+// archived is a Disk that gets some bids from far away, which may take seconds.
+type archived interface {
+	IsDistant(auction.Ref) bool
 }
 
 // Arrived is told of each payload that was sent here, once all its pieces are verified and in memory. newBytes
@@ -60,11 +67,13 @@ type Endpoint struct {
 	courier *courier.Courier
 	timer   *time.Timer
 	timerAt time.Duration
+	// distant has what waits for each read from far away.
+	distant map[auction.Ref][]func(*courier.Courier)
 }
 
 // New takes over the network's Payloads channel, so it must be called before the network runs.
 func New(network Network, disk Disk, self roster.RelayID, arrived Arrived, tableBytes int) *Endpoint {
-	e := &Endpoint{network: network, disk: disk, self: self, arrived: arrived, born: time.Now()}
+	e := &Endpoint{network: network, disk: disk, self: self, arrived: arrived, born: time.Now(), distant: map[auction.Ref][]func(*courier.Courier){}}
 	e.courier = courier.New(self, outside{e}, tableBytes)
 	e.timer = time.AfterFunc(time.Hour, func() { e.Use(func(c *courier.Courier) { e.timerAt = 0; c.Tick(e.now()) }) })
 	network.Handle(transport.Payloads, e.handle)
@@ -184,6 +193,7 @@ func (e *Endpoint) Close() {
 	e.sending.close()
 	e.reading.close()
 	e.readingLater.close()
+	e.Use(func(*courier.Courier) { clear(e.distant) })
 	e.telling.close()
 }
 
@@ -208,16 +218,40 @@ func (o outside) Load(ref auction.Ref, urgency transport.Urgency, then func(*cou
 		reading = &o.readingLater
 	}
 	reading.push(func() {
-		bid, p, err := o.disk.Get(ref)
-		p = slices.Clone(p)
-		separate(p)
-		o.Use(func(c *courier.Courier) {
+		if far, ok := o.disk.(archived); ok && far.IsDistant(ref) {
+			o.Use(func(c *courier.Courier) { o.loadDistant(c, ref, then) })
+		} else {
+			o.load(ref, func() []func(*courier.Courier) { return []func(*courier.Courier){then} })
+		}
+	})
+}
+
+// loadDistant holds up no queue, and joins the requests for one bid. It runs under the lock.
+func (e *Endpoint) loadDistant(c *courier.Courier, ref auction.Ref, then func(*courier.Courier)) {
+	waiting, begun := e.distant[ref]
+	if len(waiting) == maxDistant || !begun && len(e.distant) == maxDistant {
+		c.Counts.Dropped++
+	} else if e.distant[ref] = append(waiting, then); !begun {
+		go e.load(ref, func() []func(*courier.Courier) {
+			defer delete(e.distant, ref)
+			return e.distant[ref]
+		})
+	}
+}
+
+// load reads a bid into memory. It then asks, under the lock, who waits for it.
+func (e *Endpoint) load(ref auction.Ref, waiting func() []func(*courier.Courier)) {
+	bid, p, err := e.disk.Get(ref)
+	p = slices.Clone(p)
+	separate(p)
+	e.Use(func(c *courier.Courier) {
+		for _, then := range waiting() {
 			if err != nil {
 				c.Counts.Dropped++
-				return
+				continue
 			}
 			c.Add(bid, p)
 			then(c)
-		})
+		}
 	})
 }

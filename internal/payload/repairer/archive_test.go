@@ -1,0 +1,98 @@
+package repairer
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/base/pace"
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/payload/archive"
+	"github.com/tollgate-relay/tollgate/internal/payload/store"
+	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
+)
+
+type fullShelf struct {
+	archive.Shelf
+	mended atomic.Bool
+}
+
+func (s *fullShelf) Put(ctx context.Context, name string, size int64, content io.Reader, md5 []byte) error {
+	if !s.mended.Load() {
+		return syscall.ENOSPC
+	}
+	return s.Shelf.Put(ctx, name, size, content, md5)
+}
+
+// retain has a relay archive and delete the slots before 50, until it is stopped.
+func (r *relay) retain(t *testing.T, shelf archive.Shelf) {
+	filler := archive.NewFiller(archive.Config{Shelf: shelf, Store: r.disk, Closed: lastClosed, Pace: pace.New(1e10, nil), Logger: slog.New(slog.DiscardHandler)})
+	ctx, cancel := context.WithCancel(t.Context())
+	go filler.Run(ctx)
+	go func() {
+		for range wait.Every(ctx, 250*time.Millisecond) {
+			assert.NoError(t, r.Expire(r.Archived(50, filler.Secure)))
+		}
+	}()
+	stop := r.stop
+	r.stop = func() { cancel(); stop(); synctest.Wait() }
+	t.Cleanup(r.stop)
+}
+
+func TestWipesLoseNoBidThatWaitsForTheArchive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, shelf := newCluster(t, 0), &fullShelf{Shelf: archive.Folder(t.TempDir())}
+		for slot := range auction.Slot(3) {
+			b := storetest.NewBuilder(1).Block(10 + slot)
+			c.blocks = append(c.blocks, b)
+			for _, r := range c.relays[:2] {
+				require.NoError(t, r.disk.Put(b.Bid, b.Payload, noon))
+			}
+		}
+		for _, r := range c.relays {
+			r.retain(t, shelf)
+		}
+		for _, id := range c.roster.AllVoters() {
+			time.Sleep(5 * time.Second)
+			c.start(id, vfs.NewMem())
+			c.relays[id].Yield(time.Second) // retention comes before the refill
+			c.relays[id].retain(t, shelf)
+			c.settle()
+			c.requireTwoCopies()
+		}
+		shelf.mended.Store(true)
+		time.Sleep(10 * time.Second)
+		for _, r := range c.relays {
+			require.EqualValues(t, 50, r.disk.KeepsFrom())
+		}
+		for _, b := range c.blocks {
+			_, _, err := archive.NewReader(shelf, [32]byte{}).Get(b.Ref())
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestAFollowerDisownsNoSlotThatItMayBeGivenToArchive(t *testing.T) {
+	members, err := roster.New([]roster.Member{{ID: 0}, {ID: 1, Voter: true}, {ID: 2, Region: 1, Voter: true}, {ID: 3, Region: 2, Voter: true}})
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		follower := New(Config{Term: repair.Term{Roster: members}, Network: &relay{cluster: new(cluster)}, Store: storetest.Open(t, store.Options{}), Closed: lastClosed})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		follower.Run(ctx)
+		require.True(t, follower.Progress().Whole)
+		require.Zero(t, follower.Archived(50, func(before auction.Slot) auction.Slot { return before }))
+	})
+}
