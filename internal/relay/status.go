@@ -118,6 +118,9 @@ func (r *Relay) diskStatus() status.Disk {
 		RetentionSeconds: retention.Seconds(), Fills: space.FillsWithin(store.Forever, retention, time.Since(r.network.SlotStart(space.Oldest))),
 	}
 	if space.Lasts != store.Forever {
+		if archive := r.archiveStatus(); archive != nil && archive.Problem != "" {
+			disk.Fills = true // retention waits for it
+		}
 		disk.LastsSeconds = new(space.Lasts.Seconds())
 	}
 	return disk

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common/lru"
 	"golang.org/x/sync/errgroup"
@@ -36,7 +35,7 @@ type Reader struct {
 	reads, searching chan struct{}
 	// searches joins the repeats of a peer's question.
 	searches singleflight.Group
-	found    *lru.Cache[string, finding]
+	found    *lru.Cache[auction.Ref, []hit]
 
 	mu         sync.Mutex
 	contents   map[string]store.Contents
@@ -47,18 +46,13 @@ type Reader struct {
 func NewReader(shelf Shelf, network [32]byte) *Reader {
 	return &Reader{
 		shelf: shelf, network: network, reads: make(chan struct{}, maxReads), searching: make(chan struct{}, maxReads),
-		found: lru.NewCache[string, finding](maxFindings), contents: map[string]store.Contents{},
+		found: lru.NewCache[auction.Ref, []hit](maxFindings), contents: map[string]store.Contents{},
 	}
 }
 
 type hit struct {
 	store.Shelved
 	in object
-}
-
-type finding struct {
-	hits []hit
-	at   time.Time
 }
 
 // Find returns the bids for a block. It says that there are none only if it could read all that the archive has of the slot.
@@ -77,7 +71,7 @@ func (r *Reader) Find(slot auction.Slot, blockHash auction.Hash) (bids []*auctio
 
 // Get returns a bid from the first volume whose copy matches its root.
 func (r *Reader) Get(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
-	hits, failed := r.search(ref.Slot, ref.BlockHash)
+	hits, failed := r.copiesOf(ref)
 	for _, h := range hits {
 		if h.Bid().Ref() != ref {
 			continue
@@ -92,23 +86,27 @@ func (r *Reader) Get(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
 	return nil, nil, cmp.Or(failed, store.ErrNotFound)
 }
 
-// search remembers what it finds for a while, since a read-back asks again and again until it has the payload.
 func (r *Reader) search(slot auction.Slot, blockHash auction.Hash) ([]hit, error) {
 	folder := folderOf(r.network, slot)
-	key := folder + blockHash.String()
-	hits, err, _ := r.searches.Do(key, func() (any, error) {
-		if known, ok := r.found.Get(key); ok && time.Since(known.at) < callLimit {
-			return known.hits, nil
-		}
-		return within(context.Background(), callLimit, r.searching, func(ctx context.Context) ([]hit, error) {
-			hits, err := r.searchFolder(ctx, folder, blockHash)
-			if err == nil && len(hits) > 0 {
-				r.found.Add(key, finding{hits, time.Now()})
+	hits, err, _ := r.searches.Do(folder+blockHash.String(), func() (any, error) {
+		hits, err := within(context.Background(), callLimit, r.searching, func(ctx context.Context) ([]hit, error) { return r.searchFolder(ctx, folder, blockHash) })
+		for _, h := range hits {
+			if err == nil {
+				r.found.Add(h.Bid().Ref(), hits)
 			}
-			return hits, err
-		})
+		}
+		return hits, err
 	})
 	return hits.([]hit), err
+}
+
+// copiesOf spares a Get the search that the Find before it has made.
+func (r *Reader) copiesOf(ref auction.Ref) ([]hit, error) {
+	defer r.found.Remove(ref)
+	if hits, known := r.found.Get(ref); known {
+		return hits, nil
+	}
+	return r.search(ref.Slot, ref.BlockHash)
 }
 
 func (r *Reader) searchFolder(ctx context.Context, folder string, blockHash auction.Hash) ([]hit, error) {
