@@ -40,6 +40,7 @@ func (l *Ledger) holdingFor(q Query) (h holding) {
 	if disk := l.config.Store; disk.WholeFrom() == repair.Refilling && q.Oldest < max(l.firstSlot, disk.VouchesFrom()) {
 		h.Partial, h.Lost = true, true
 	}
+	h.Lost = h.Lost || q.Newest == 0 && l.isJustFilled() && !l.knowsMissed() // for askDeletions
 	return h
 }
 

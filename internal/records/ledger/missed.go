@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -19,8 +20,8 @@ func (l *Ledger) missedBelow() auction.Slot {
 
 // deletions is what the voters have said since the refill or change of roster at a slot.
 type deletions struct {
-	at    auction.Slot
-	below map[roster.RelayID]auction.Slot
+	at   auction.Slot
+	said map[roster.RelayID]holding
 }
 
 func (l *Ledger) watchMissed(ctx context.Context) {
@@ -30,18 +31,31 @@ func (l *Ledger) watchMissed(ctx context.Context) {
 	}
 }
 
+// filledAt returns the slot of the last refill or change of roster.
+func (l *Ledger) filledAt() auction.Slot {
+	return max(min(l.config.Store.WholeFrom(), lastSlot-openSlots-1)+openSlots, l.delivered.View().From)
+}
+
+func (l *Ledger) isJustFilled() bool { return l.filledAt() >= l.firstSlot-openSlots }
+
+func (l *Ledger) knowsMissed() bool {
+	return l.config.Store.Bookmark(store.MissedAt) == uint64(l.filledAt())+1
+}
+
 func (l *Ledger) learnMissed(ctx context.Context, heard *deletions) {
-	disk, view := l.config.Store, l.delivered.View()
-	filled := max(min(disk.WholeFrom(), lastSlot-openSlots-1)+openSlots, view.From)
-	if disk.Bookmark(store.MissedAt) == uint64(filled)+1 {
+	disk, view, filled := l.config.Store, l.delivered.View(), l.filledAt()
+	if l.knowsMissed() {
 		return
 	} else if heard.at != filled {
-		*heard = deletions{filled, map[roster.RelayID]auction.Slot{l.config.Self: 0}}
+		*heard = deletions{filled, map[roster.RelayID]holding{l.config.Self: {Lost: l.isJustFilled()}}}
 	}
-	all := l.askDeletions(ctx, view.Roster.AllVoters(), view.Serial, heard.below)
-	for _, below := range heard.below {
-		keeps := func(id roster.RelayID) bool { return heard.below[id] < below }
-		if missed := min(below, filled); missed > l.missedBelow() && !view.Roster.IsQuorum(keeps) {
+	all := l.askDeletions(ctx, view.Roster.AllVoters(), view.Serial, heard.said)
+	for _, h := range heard.said {
+		// New disks would keep anything, but have only what an old one had kept.
+		keeps := func(id roster.RelayID) bool { return heard.said[id].Expiry.Below < h.Expiry.Below }
+		hasKept := func(id roster.RelayID) bool { return keeps(id) && !heard.said[id].Lost }
+		kept := view.Roster.IsQuorum(keeps) && slices.ContainsFunc(view.Roster.AllVoters(), hasKept)
+		if missed := min(h.Expiry.Below, filled); missed > l.missedBelow() && !kept {
 			disk.SetBookmark(store.Missed, uint64(missed))
 		}
 	}
@@ -50,8 +64,8 @@ func (l *Ledger) learnMissed(ctx context.Context, heard *deletions) {
 	}
 }
 
-// askDeletions adds the voters that are missing from below, and reports whether all of them answered.
-func (l *Ledger) askDeletions(ctx context.Context, voters []roster.RelayID, serial uint64, below map[roster.RelayID]auction.Slot) (all bool) {
+// askDeletions adds the voters that are missing from said, and reports whether all of them answered.
+func (l *Ledger) askDeletions(ctx context.Context, voters []roster.RelayID, serial uint64, said map[roster.RelayID]holding) (all bool) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	q := All(Received)
@@ -59,7 +73,7 @@ func (l *Ledger) askDeletions(ctx context.Context, voters []roster.RelayID, seri
 	var calls sync.WaitGroup
 	replies, failures := make([]reply, len(voters)), make([]error, len(voters))
 	for i, voter := range voters {
-		if _, known := below[voter]; !known {
+		if _, known := said[voter]; !known {
 			calls.Go(func() {
 				replies[i], failures[i] = queryCall.Call(ctx, l.config.Peers, voter, request{Query: q, Serial: serial})
 			})
@@ -68,9 +82,10 @@ func (l *Ledger) askDeletions(ctx context.Context, voters []roster.RelayID, seri
 	calls.Wait()
 	all = true
 	for i, voter := range voters {
-		if all = all && failures[i] == nil; failures[i] == nil {
-			below[voter] = max(below[voter], replies[i].Holding.Expiry.Below)
+		if _, known := said[voter]; !known && failures[i] == nil {
+			said[voter] = replies[i].Holding
 		}
+		all = all && failures[i] == nil
 	}
 	return all
 }

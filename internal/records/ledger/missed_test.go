@@ -30,3 +30,27 @@ func TestOneVotersRetentionIsNotPassedOn(t *testing.T) {
 	n.wipeInTurn(0, 1)
 	require.Empty(t, n.find(Received, inSlot(950)))
 }
+
+func TestVotersThatAreWipedTogetherDoNotVouchForEachOther(t *testing.T) {
+	n := newAging(t, 500)
+	n.reach(1051)
+	n.wipe(1, 1060)
+	n.wipeInTurn(0)
+	n.relays[1].learnMissed(t.Context(), new(deletions))
+	n.requireRefused(auction.Expired, inSlot(950))
+}
+
+// A folder of v0.6.0 first asks what it missed when it is upgraded.
+func TestWhatHasExpiredSinceARefillWasNotMissed(t *testing.T) {
+	n := newAging(t, 500)
+	for _, r := range n.relays {
+		require.NoError(t, r.config.Store.SetWholeFrom(990))
+	}
+	n.reach(1001)
+	n.reach(1080)
+	for _, r := range n.relays {
+		r.learnMissed(t.Context(), new(deletions))
+	}
+	n.reach(1081)
+	require.Equal(t, []int64{30, 20, 10}, n.find(Received, inSlot(950)))
+}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -123,17 +122,20 @@ func (l *Ledger) reviewTenures(retired, listed auction.Slot) error {
 			t.RowsFrom, t.Uncut = &expired, expired == 0 && !refilling && wholeFrom+openSlots < l.firstSlot
 		}
 		if l.config.TraceSlots > 0 && !refilling && view.Roster.Votes(l.config.Self) && l.hasAllBids() {
-			voters := votersOf(view.Roster)
+			voters, missed := votersOf(view.Roster), l.missedBelow()
 			if !t.Growing || t.From != view.From {
 				// Repair has not restored what may have expired by now.
 				first := max(l.config.KeepFrom(closed+openSlots-1), expired)
 				if t.Uncut && view.From+openSlots < l.firstSlot {
 					first = *t.RowsFrom
 				}
-				t.List = appended(t.List, tenure{First: first, Voters: voters})
+				t.List = appended(t.List, tenure{First: max(first, missed), Voters: voters})
 			}
 			last := &t.List[len(t.List)-1]
-			last.First, last.End = max(last.First, l.missedBelow()), closed+1
+			// Answers that come after a tenure has begun include what has expired since. Only more than that shows a shorter period.
+			if last.End = closed + 1; missed > l.config.KeepFrom(closed+2*openSlots) {
+				last.First = max(last.First, missed)
+			}
 			t.Growing, t.From, t.Uncut = true, view.From, false
 			if l.delivered.IsSure() {
 				t.addFirsthand(tenure{max(wholeFrom+openSlots, view.From, *t.RowsFrom), listed, marked(voters, false)})
@@ -182,77 +184,4 @@ func votersOf(members *roster.Roster) (voters []roster.Member) {
 // tracesFrom returns the slot before which rows are removed.
 func (l *Ledger) tracesFrom() auction.Slot {
 	return max(l.config.Store.KeepsFrom(), l.config.TraceSlots) - l.config.TraceSlots
-}
-
-// expiry is what a voter says of the slots that it has deleted.
-type expiry struct {
-	Below   auction.Slot
-	Tenures []tenure
-}
-
-// expiryFor must follow the reading of the rows, which may be removed at any time.
-func (l *Ledger) expiryFor(q Query) (expiry, error) {
-	below := max(l.config.Store.ExpiredBelow(), l.missedBelow())
-	if q.Kind != Received || q.Oldest >= below {
-		return expiry{}, nil
-	}
-	t, _, err := l.readTenures()
-	t.clip(q.Oldest, min(t.Retired, min(q.Newest, below)+1))
-	return expiry{below, append(t.List, clipped(t.Firsthand, q.Oldest, min(q.Newest, below)+1)...)}, err
-}
-
-var errExpired = auction.Refuse(auction.Expired, "this slot is past the retention period, and its bids can no longer all be listed")
-
-// checkExpiry refuses an answer that deletions may have left short. One that spans slots lists whatever is left of those that have expired.
-func (c *coverage) checkExpiry(q Query, rows []Row) error {
-	if q.Oldest == q.Newest {
-		return c.judge(q.Newest, c.rosters())
-	}
-	for i, row := range rows {
-		if (i == 0 || row.Key.Slot != rows[i-1].Key.Slot) && errors.Is(c.judge(row.Key.Slot, nil), errIncomplete) {
-			return errIncomplete
-		}
-	}
-	return nil
-}
-
-// judge looks for a roster whose voters vouch for a slot, among some and those of the tenures.
-func (c *coverage) judge(slot auction.Slot, rosters []*roster.Roster) error {
-	var verdict error
-	for _, h := range c.heard {
-		if slot < h.Expiry.Below {
-			verdict = errExpired
-		}
-		for _, t := range h.Expiry.Tenures {
-			if !t.has(slot) {
-				continue
-			} else if members, err := roster.New(marked(t.Voters, true)); err == nil && !slices.ContainsFunc(rosters, members.SameQuorums) {
-				rosters = append(rosters, members)
-			}
-		}
-	}
-	for _, members := range rosters {
-		voters, inForce := votersOf(members), slices.ContainsFunc(c.rosters(), members.SameQuorums)
-		claims := func(voters []roster.Member) func(roster.RelayID) bool {
-			return func(id roster.RelayID) bool {
-				return slices.ContainsFunc(c.heard[id].Expiry.Tenures, func(t tenure) bool { return t.has(slot) && slices.Equal(t.Voters, voters) })
-			}
-		}
-		storedFirst, retired := claims(marked(voters, false)), claims(voters)
-		heldLast := func(id roster.RelayID) bool {
-			h, heard := c.heard[id]
-			return heard && inForce && slot >= h.Expiry.Below && !h.Partial || retired(id)
-		}
-		mayYet := func(vouches func(roster.RelayID) bool) bool {
-			return members.KeepsACopy(func(id roster.RelayID) bool {
-				return vouches(id) || slices.Contains(c.voters(), id) && slot >= c.heard[id].Expiry.Below
-			})
-		}
-		if verdict == nil || members.KeepsACopy(heldLast) || members.KeepsACopy(storedFirst) {
-			return nil
-		} else if mayYet(heldLast) || mayYet(storedFirst) {
-			verdict = errIncomplete
-		}
-	}
-	return verdict
 }

@@ -150,3 +150,36 @@ func TestAFirstHolderAndALastOneMakeNoQuorum(t *testing.T) {
 	_, err := roster.New(marked(votersOf(n.links.Roster), false))
 	require.Error(t, err, "v0.6.0 must pass over a firsthand tenure")
 }
+
+// Voter 0 is read before repair gives it the bid, and voter 1 after it has deleted its own copy.
+func TestABidThatMovesDuringAQueryIsNotLeftOut(t *testing.T) {
+	n := aging{newNetwork(t), t, 0}
+	n.bid(950, 0, 10, 1, 2)
+	require.NoError(t, n.relays[1].config.Store.DeleteBefore(951))
+	require.Equal(t, []int64{10}, n.find(Received, byBuilder(0)))
+	n.links.Ports[2].Down.Store(true)
+	n.requireRefused(auction.Unavailable, inSlot(950))
+	n.requireRefused(auction.Unavailable, byBuilder(0))
+
+	require.NoError(t, n.relays[0].config.Store.DeleteBefore(951))
+	require.Empty(t, n.find(Received, byBuilder(0)), "it has expired")
+}
+
+func TestADiskVouchesUnderItsRelaysNewKey(t *testing.T) {
+	seated := func(ids ...roster.RelayID) (voters []roster.Member) {
+		for region, id := range ids {
+			voters = append(voters, roster.Member{ID: id, Region: roster.Region(region), Voter: true})
+		}
+		return voters
+	}
+	today, err := roster.New(seated(0, 3, 4))
+	require.NoError(t, err)
+	blank, kept := holding{Expiry: expiry{Below: 100}}, holding{Expiry: expiry{100, []tenure{{0, 100, seated(0, 1, 2)}}}}
+	judge := func(heard map[roster.RelayID]holding) error {
+		return (&coverage{newest: today, heard: heard}).checkExpiry(Query{Oldest: 50, Newest: 50}, nil)
+	}
+	require.NoError(t, judge(map[roster.RelayID]holding{0: kept, 3: kept, 4: kept}))
+	require.ErrorIs(t, judge(map[roster.RelayID]holding{0: kept, 3: blank, 4: blank}), errExpired)
+	require.ErrorIs(t, judge(map[roster.RelayID]holding{0: blank, 3: kept, 4: blank}), errExpired)
+	require.ErrorIs(t, judge(map[roster.RelayID]holding{0: blank, 3: kept}), errIncomplete)
+}
