@@ -35,6 +35,9 @@ func viewOf(self config.Member, epochs []membership.Epoch) replicated.View {
 		}
 		for _, former := range e.Former {
 			view.Former = append(view.Former, former.Members.AllVoters()...)
+			if former.Until == e.From && !e.Untraced {
+				view.Retired = former.Members
+			}
 		}
 		view.Untraced = view.Untraced || view.Proposed && e.Untraced // a later roster's past is the one before it, and that one's
 		view.Roster, view.Fingerprint, view.Serial, view.From, view.Proposed = e.Members, e.Fingerprint, serialOf(e.File), e.From, false

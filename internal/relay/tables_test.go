@@ -29,6 +29,10 @@ func TestTablesGoByTheNewestRosterThatIsSureToTakeOver(t *testing.T) {
 	require.Equal(t, replicated.View{Roster: agreed.Members, From: 70, Previous: old.Members, Former: old.Members.AllVoters(), Elect: true}, joiner(old, agreed))
 	require.Equal(t, replicated.View{Roster: agreed.Members, From: 70, Elect: true}, joiner(agreed))
 
+	undrained := agreed
+	undrained.Former = []membership.Link{{File: old.File, Until: 70}}
+	require.Equal(t, old.Members, joiner(undrained).Retired)
+
 	agreed.AfterGap, old.Untraced = true, true
 	view := joiner(old, agreed)
 	require.True(t, view.Skipped && view.Untraced && view.Undrained)

@@ -15,7 +15,7 @@ type changePhase int
 const (
 	rosterAlone changePhase = iota
 	rosterProposed
-	// rosterAgreed lasts while the one before has slots to finish.
+	// rosterAgreed lasts while the one before has slots to finish, or is yet to be drained.
 	rosterAgreed
 )
 
@@ -53,7 +53,7 @@ func (w *tableWorld) inHand() []*roster.Roster {
 	return w.rosters[len(w.rosters)-2:]
 }
 
-// advanceChange retires a roster only once a quorum of the next has its writes. In a relay that rests on there being slots of time for it.
+// advanceChange drains a roster once a quorum of the next has its writes. A relay goes by its own copies.
 func (w *tableWorld) advanceChange() {
 	serial, held := uint64(len(w.rosters)), w.inHand()
 	switch {
@@ -82,7 +82,9 @@ func (p *tableRun) hearMembership() {
 	}
 	view := standing.View{Roster: w.rosters[serial-1], Fingerprint: roster.Fingerprint(serial), Serial: serial}
 	view.Elect = slices.ContainsFunc(held, func(r *roster.Roster) bool { return r.Votes(p.id) })
-	if w.phase == rosterAgreed {
+	if w.phase == rosterAgreed && w.retiresAtOnce {
+		view.Retired = held[0]
+	} else if w.phase == rosterAgreed {
 		view.Previous = held[0]
 	}
 	if w.phase == rosterProposed {

@@ -45,6 +45,8 @@ type tableWorld struct {
 	// rosters are in order, and each one's Serial and Fingerprint are one more than its index.
 	rosters []*roster.Roster
 	phase   changePhase
+	// retiresAtOnce leaves an old roster no slots to finish.
+	retiresAtOnce bool
 	// lateness is the share of messages that take seconds.
 	lateness float64
 
@@ -61,7 +63,17 @@ func newTableWorld(t *testing.T, seed uint64, counts map[string]int) *tableWorld
 
 // Of the two old voters that have a write, one is damaged and the other cut off before any new voter has it.
 func TestTablesWaitForTheOnlyOldVoterWithAWrite(t *testing.T) {
+	newTableWorld(t, 0, map[string]int{}).cutOffTheOnlyOldVoterWithAWrite()
+}
+
+func TestTablesWaitForAnOldVoterThoughItsRosterIsRetired(t *testing.T) {
 	w := newTableWorld(t, 0, map[string]int{})
+	w.retiresAtOnce = true
+	w.cutOffTheOnlyOldVoterWithAWrite()
+}
+
+func (w *tableWorld) cutOffTheOnlyOldVoterWithAWrite() {
+	t := w.t
 	seat := func(voters ...roster.RelayID) {
 		var members []roster.Member
 		for _, r := range w.relays {

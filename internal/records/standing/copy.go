@@ -7,7 +7,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// handoverPatience is how long a voter waits for the last roster's copies, if that roster has no slots left.
+// handoverPatience is how long a voter waits for the last roster's copies, if others may have come between.
 const handoverPatience = 2 * time.Second
 
 // Lasting is the part of a standing that is kept on disk.
@@ -111,8 +111,8 @@ func (c *Copy) handOver(from *roster.Roster) {
 
 // handingOver reports whether the copy must have the last roster's writes before it counts, as two rosters' quorums need not meet.
 func (c *Copy) handingOver() bool {
-	inHand := c.view().predecessor() != nil && c.lasting.Carries != c.view().Serial
-	return !c.settled && c.previous != nil && (inHand || c.relay.now < c.patientUntil)
+	owed := (c.direct || c.view().predecessor() != nil) && c.lasting.Carries != c.view().Serial
+	return !c.settled && c.previous != nil && (owed || c.relay.now < c.patientUntil)
 }
 
 // IsSure reports whether the copy is no older than it seems, and nor is its roster.

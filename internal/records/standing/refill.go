@@ -72,8 +72,10 @@ func (c *Copy) TookIn(round int, peer roster.RelayID, theirs Condition) (counted
 	c.heard[peer] = c.heard[peer] || theirs.Whole
 	// Such a copy lacks only what earlier rosters confirmed, and their voters may have gone.
 	lacksOnlyThePast := c.isJoiner() || c.lasting.Whole && c.handingOver() && c.lasting.Carries != c.view().Serial
-	if theirs.Whole && theirs.Carries == c.view().Serial && lacksOnlyThePast && c.votes() {
+	if carries := theirs.Whole && theirs.Carries == c.view().Serial; carries && lacksOnlyThePast && c.votes() {
 		c.settle()
+	} else if carries && c.view().Previous == nil {
+		c.previous = nil
 	}
 	c.conclude()
 	return true

@@ -11,6 +11,7 @@
 package standing
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -27,6 +28,8 @@ type View struct {
 	// From is its first slot, and Previous the roster before it, for as long as that has slots to finish.
 	From     auction.Slot
 	Previous *roster.Roster
+	// Retired is that roster from then on, until it is drained.
+	Retired *roster.Roster
 	// Skipped is set if other rosters may have come between, and Undrained if Previous may itself still need a leaver.
 	Skipped, Undrained bool
 	// Former are the voters of earlier rosters, for as long as a bid may depend on one that has left.
@@ -41,12 +44,12 @@ type View struct {
 	Elect bool
 }
 
-// predecessor returns the roster just before this one, while that has slots to finish.
+// predecessor returns the roster just before this one, until that is drained.
 func (v *View) predecessor() *roster.Roster {
 	if v.Skipped {
 		return nil
 	}
-	return v.Previous
+	return cmp.Or(v.Previous, v.Retired)
 }
 
 // Facts are what the rest of a relay has to tell its tables.
