@@ -13,15 +13,11 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 - In Gloas, relays called an ancestor of the head `abandoned_parent`, once. The slot had opened on it, a late child withheld its payload, and a rival child replaced that one. `dropsRival` is the suspect.
 - Healthy relays refused some dated headers as unproved while another relay exited or flapped, on overloaded cores.
 - One bad blob delayed the unproven listed builders at its address by 0.5 to 1.7 s. Beaten bids seem to stay in the line for blobs, for up to 2.6 s.
-- With one voter on a much shorter `retention`, a query of received bids that took 3.3 s across a cut got 200 without an acknowledged bid. 240 aimed queries were right.
-  The code allows it: `ledger.gather` reads its own rows first and the others' up to 3 s later. A bid that repair copies to a voter already read, and that retention then deletes at one not yet read, is in no reply.
-  `holdingFor` disowns deleted slots only after a full disk, so that voter still counts. Disowning them always would refuse queries of expired slots, and those with no slot, whenever a voter is down.
 
 ## Read in the code
 
 - A Gloas block that a node has imported but withheld would count as public in a report for slashing.
 - A header request that waits for the tables asks again with its first date, which may by then be too old. That may explain the early Gloas refusals above.
-- A network that is founded again with a surviving voter demoted may give `unknown_bid` or `200 []` until that follower's audit ends.
 - Relays rely on three calls that the Beacon API has deprecated: the `head` event, v1 of `node/version`, and `GET blinded_blocks`. Lighthouse 9 sends `head` only as it imports a block.
 - A pause makes the cores count as full for 3 s, which may delay a large bid's retry by 2 s.
 - A slot's story may say `delivered` for a block that never became any node's head, if the next slot builds on a late block that was never one of this slot's parents.

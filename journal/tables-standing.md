@@ -32,7 +32,7 @@ Taking the old roster's writes from a copy that already has them only saves time
 
 ## What it assumes
 
-The world retires a roster only once a quorum of the next has its writes. A relay does not check that: it rests on the slots between a change's agreement and the old roster's end.
+The world drains a roster only once a quorum of the next has its writes. A relay goes by its own copies. It once assumed the same of retiring, which hid [X14](bugs/x14-roster-retired-too-soon.md).
 
 ## Cost
 

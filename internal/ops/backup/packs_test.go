@@ -71,3 +71,14 @@ func TestRetentionTakesNothingFromABackupThatHasBegun(t *testing.T) {
 	Tidy(job.To)
 	require.NoDirExists(t, held)
 }
+
+// A relay's backup from before its wipe is such a one.
+func TestNothingIsTakenFromTheBackupOfAnotherDisk(t *testing.T) {
+	other, _, _ := jobWithSealedBid(t)
+	require.NoError(t, other.Run(t.Context()))
+	job, _, b := jobWithSealedBid(t)
+	job.Since = other.To
+	require.NoError(t, job.Run(t.Context()))
+	require.Zero(t, job.Linked)
+	requireRestores(t, job.To, b)
+}

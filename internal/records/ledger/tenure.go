@@ -19,7 +19,7 @@ import (
 // openSlots is how far beyond the last closed slot the first one lies that has yet to go on sale.
 const openSlots = 3
 
-// maxTenures is years of wipes and changes of roster. Beyond it, the oldest slots count as expired.
+// maxTenures is years of wipes and changes of roster. Beyond it, the shortest one's slots count as expired.
 const maxTenures = 512
 
 var tenuresKey = []byte("TENURES")
@@ -65,7 +65,16 @@ func clipped(list []tenure, first, end auction.Slot) (left []tenure) {
 }
 
 func appended(list []tenure, next tenure) []tenure {
-	return append(list[max(len(list)+1-maxTenures, 0):], next)
+	if len(list) >= maxTenures {
+		shortest := 0
+		for i, t := range list {
+			if t.End-t.First < list[shortest].End-list[shortest].First {
+				shortest = i
+			}
+		}
+		list = slices.Delete(list, shortest, shortest+1)
+	}
+	return append(list, next)
 }
 
 func (t *tenures) addFirsthand(next tenure) {

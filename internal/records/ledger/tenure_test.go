@@ -183,3 +183,13 @@ func TestADiskVouchesUnderItsRelaysNewKey(t *testing.T) {
 	require.ErrorIs(t, judge(map[roster.RelayID]holding{0: blank, 3: kept, 4: blank}), errExpired)
 	require.ErrorIs(t, judge(map[roster.RelayID]holding{0: blank, 3: kept}), errIncomplete)
 }
+
+// A disk that hovers at its reserve begins a tenure after each deletion.
+func TestShortTenuresDoNotCrowdOutALongOne(t *testing.T) {
+	list := []tenure{{End: 1000}}
+	for i := range auction.Slot(2 * maxTenures) {
+		list = appended(list, tenure{First: 1001 + 2*i, End: 1002 + 2*i})
+	}
+	require.Len(t, list, maxTenures)
+	require.True(t, list[0].has(500))
+}
