@@ -33,8 +33,10 @@ func (c *coverage) checkExpiry(q Query, rows []Row) error {
 		return c.judge(q.Newest, c.rosters())
 	}
 	// A voter that deletes before the others has just passed its bids on, perhaps to one that had already answered.
+	// Their other holder may be silent.
+	silent := len(c.heard) < len(c.voters())
 	for _, h := range c.heard {
-		if below := h.Expiry.Below; below > 0 && errors.Is(c.judge(min(below-1, q.Newest), c.rosters()), errIncomplete) {
+		if below := h.Expiry.Below; silent && below > 0 && errors.Is(c.judge(min(below-1, q.Newest), c.rosters()), errIncomplete) {
 			return errIncomplete
 		}
 	}
