@@ -10,6 +10,6 @@ A4 to A6 showed 410 for rows that were on the disks. A voter vouched for a slot 
 
 A bid's first holders are a quorum, and so are those that hold it as it expires. A list is whole if either kind of claim meets every quorum. The two are never added together.
 
-A first holder's claim travels as a tenure whose members are not marked as voters. v0.6.0 can make no roster of those, and passes over it. After a rollback it drops the new fields of the stored record, and the slots that depended on them get 410 again.
+A first holder's claim travels as a tenure whose members are not marked as voters. v0.6.0 can make no roster of those, and passes over it. After a rollback it drops the new fields of the stored record, and the slots that depended on them get 410 until the next upgrade.
 
 These rules are tested on the ledger's own rig and on real relays. The simulator does not run the ledger.

@@ -74,9 +74,6 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	}
 	closers = append(closers, r.store.Close)
 
-	if err := patiently(func() error { return backup.Adopt(settings.DataDir) }); err != nil {
-		return closeAll, err
-	}
 	var epochs *membership.Epochs
 	var intact bool
 	if err := patiently(func() (err error) { epochs, intact, err = r.openEpochs(position); return err }); err != nil {
@@ -130,6 +127,9 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		return closeAll, err
 	}
 	closers = append(closers, r.builders.Close)
+	if err := patiently(func() error { return r.builders.AdoptStray(filepath.Join(settings.DataDir, "decisions")) }); err != nil {
+		return closeAll, err
+	}
 	tellNotices.Handle(r.calls, r.toldNotices)
 
 	r.repairer = repairer.New(repairer.Config{

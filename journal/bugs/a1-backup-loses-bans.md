@@ -4,8 +4,8 @@
 
 **Cause.** A snapshot was named by the last part of its path, so `builders/decisions` became `decisions`.
 
-**Fix.** A snapshot keeps its path within the data folder, and fails for a database outside it. A start moves a stray `decisions` into place, so older backups restore whole.
+**Fix.** A snapshot keeps its path within the data folder, and fails for a database outside it. A start takes in the records of a stray `decisions`, so older backups restore whole. A decision that has been made since the restore stands.
 
-**Test.** `TestANetworkIsRestoredFromBackupsThatWereMadeWhileItRan` compares the databases of each folder and its backup. `TestStrayDecisionsAreMovedButReplaceNone` has the move.
+**Test.** `TestANetworkIsRestoredFromBackupsThatWereMadeWhileItRan` compares the databases of each folder and its backup. `TestABackupsStrayDecisionsAreAdoptedButUndoNone` has the older backups.
 
-**Cost and what is left.** If v0.6.0 has already run on the restored folder, both databases exist. They are not merged, so the lost decisions must be made again.
+**Failed attempt.** The first fix moved the folder into place. A second tester showed that this did nothing if v0.6.0 had already run on the restored folder.

@@ -2,10 +2,14 @@
 
 **Found** by an independent tester, a model, on unchanged relays of d58c3e8c. Two of three voters rotated their keys in turn, and kept their disks.
 
-**Cause.** A tenure names voters by id, and a new key has a new id.
+The same tester restored one voter's backup at two relays, and got `200 []` for acknowledged bids.
 
-**Fix.** A claim from a voter that its tenure does not name stands for one that it does. The claim cannot say which without a change of the wire, so such claims count only if there is one for every named voter that is absent.
+**Cause.** A tenure did not say whose it was. It counted for the id that answered, and a new key has a new id.
 
-**Test.** `TestADiskVouchesUnderItsRelaysNewKey`.
+**Fix.** The record has its owner. Under another id, each tenure names that owner once more after its voters, which v0.6.0 passes over.
 
-**What is left.** If one of a slot's voters has really left as well, the rotated ones still count as replaced.
+**Tests.** `TestADiskVouchesUnderItsRelaysNewKey` and `TestOneDisksWordCountsOnceWhereverItIsRestored`.
+
+**Failed attempt.** Counting unnamed claimants for absent voters would have taken a copy of one folder for another voter.
+
+**What is left.** A folder whose id changed before this release first ran on it has no record of its owner, and counts as it did.

@@ -58,19 +58,6 @@ func exists(path string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// Adopt moves the decisions about builders from where a backup of v0.6.0 has them to where a relay reads them.
-func Adopt(dataDir string) error {
-	stray, parent := filepath.Join(dataDir, "decisions"), filepath.Join(dataDir, "builders")
-	home := filepath.Join(parent, "decisions")
-	if !exists(stray) || exists(home) {
-		return nil
-	}
-	if err := kv.MakeDir(vfs.Default, parent); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(stray, home), kv.SyncDir(vfs.Default, parent), kv.SyncDir(vfs.Default, dataDir))
-}
-
 func lock(dataDir string) (*os.File, error) {
 	dir, err := os.Open(dataDir)
 	if err != nil {

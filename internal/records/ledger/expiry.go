@@ -51,36 +51,36 @@ func (c *coverage) checkExpiry(q Query, rows []Row) error {
 // judge looks for a roster whose voters vouch for a slot, among some and those of the tenures.
 func (c *coverage) judge(slot auction.Slot, rosters []*roster.Roster) error {
 	var verdict error
-	for _, h := range c.heard {
+	for relay, h := range c.heard {
 		if slot < h.Expiry.Below {
 			verdict = errExpired
 		}
 		for _, t := range h.Expiry.Tenures {
-			if !t.has(slot) {
+			if voters, _ := t.heldBy(relay); !t.has(slot) {
 				continue
-			} else if members, err := roster.New(marked(t.Voters, true)); err == nil && !slices.ContainsFunc(rosters, members.SameQuorums) {
+			} else if members, err := roster.New(marked(voters, true)); err == nil && !slices.ContainsFunc(rosters, members.SameQuorums) {
 				rosters = append(rosters, members)
 			}
 		}
 	}
 	for _, members := range rosters {
 		voters, inForce := votersOf(members), slices.ContainsFunc(c.rosters(), members.SameQuorums)
-		claims := func(voters []roster.Member) func(roster.RelayID) bool {
-			return func(id roster.RelayID) bool {
-				return slices.ContainsFunc(c.heard[id].Expiry.Tenures, func(t tenure) bool { return t.has(slot) && slices.Equal(t.Voters, voters) })
-			}
-		}
-		storedFirst, retired := claims(marked(voters, false)), claims(voters)
+		storedFirst, retired := c.claims(slot, marked(voters, false)), c.claims(slot, voters)
 		heldLast := func(id roster.RelayID) bool {
 			h, heard := c.heard[id]
 			return heard && inForce && slot >= h.Expiry.Below && !h.Partial || retired(id)
 		}
+		heirSilent := slices.ContainsFunc(c.voters(), func(id roster.RelayID) bool {
+			_, heard := c.heard[id]
+			return !heard && !members.Votes(id)
+		})
 		mayYet := func(vouches func(roster.RelayID) bool) bool {
-			return c.keepsACopy(members, func(id roster.RelayID) bool {
-				return vouches(id) || slices.Contains(c.voters(), id) && slot >= c.heard[id].Expiry.Below
+			return members.KeepsACopy(func(id roster.RelayID) bool {
+				asked := slices.Contains(c.voters(), id)
+				return vouches(id) || asked && slot >= c.heard[id].Expiry.Below || !asked && heirSilent
 			})
 		}
-		if verdict == nil || c.keepsACopy(members, heldLast) || c.keepsACopy(members, storedFirst) {
+		if verdict == nil || members.KeepsACopy(heldLast) || members.KeepsACopy(storedFirst) {
 			return nil
 		} else if mayYet(heldLast) || mayYet(storedFirst) {
 			verdict = errIncomplete
@@ -89,15 +89,15 @@ func (c *coverage) judge(slot auction.Slot, rosters []*roster.Roster) error {
 	return verdict
 }
 
-// keepsACopy is the roster's, but also counts disks whose relays have new keys, and so new ids. A claim does not
-// say which voter earned it, so those count only if there is one for every voter that is unaccounted for.
-func (c *coverage) keepsACopy(members *roster.Roster, vouches func(roster.RelayID) bool) bool {
-	unaccounted := func(id roster.RelayID) bool {
-		_, heard := c.heard[id]
-		return !heard && !vouches(id)
+// claims returns who has earned a tenure of a slot among some voters, whichever relay has that folder now.
+func (c *coverage) claims(slot auction.Slot, among []roster.Member) func(roster.RelayID) bool {
+	owners := map[roster.RelayID]bool{}
+	for relay, h := range c.heard {
+		for _, t := range h.Expiry.Tenures {
+			if voters, owner := t.heldBy(relay); t.has(slot) && slices.Equal(voters, among) {
+				owners[owner] = true
+			}
+		}
 	}
-	renamed := slices.DeleteFunc(c.voters(), func(id roster.RelayID) bool { return members.Votes(id) || !vouches(id) })
-	accounted := slices.DeleteFunc(slices.Clone(members.AllVoters()), unaccounted)
-	allFound := len(accounted)+len(renamed) >= len(members.AllVoters())
-	return members.KeepsACopy(func(id roster.RelayID) bool { return vouches(id) || allFound && unaccounted(id) })
+	return func(id roster.RelayID) bool { return owners[id] }
 }

@@ -22,7 +22,8 @@ const openSlots = 3
 // maxTenures is years of wipes and changes of roster. Beyond it, the shortest one's slots count as expired.
 const maxTenures = 512
 
-var tenuresKey = []byte("TENURES")
+// v0.6.0 rewrites the first record without the fields that it does not know, so the second is a copy.
+var tenuresKey, spareTenuresKey = []byte("TENURES"), []byte("TENURES-SPARE")
 
 // tenure is some slots, from First to before End, whose bids were on a quorum of
 // certain voters. One of them has lost none of its own since, and gave each a row before it deleted it.
@@ -32,6 +33,23 @@ type tenure struct {
 }
 
 func (t tenure) has(slot auction.Slot) bool { return t.First <= slot && slot < t.End }
+
+// inheritedFrom is for a folder that now has another id, since its relay has a new key or it was restored elsewhere.
+// It names the voter that earned the tenure a second time, after the others.
+func (t tenure) inheritedFrom(owner roster.RelayID) tenure {
+	voters, owner := t.heldBy(owner)
+	t.Voters = append(slices.Clip(voters), roster.Member{ID: owner})
+	return t
+}
+
+// heldBy returns a tenure's voters and the one that earned it, given the relay that has it.
+func (t tenure) heldBy(relay roster.RelayID) (voters []roster.Member, owner roster.RelayID) {
+	last := len(t.Voters) - 1
+	if last > 0 && slices.ContainsFunc(t.Voters[:last], func(m roster.Member) bool { return m.ID == t.Voters[last].ID }) {
+		return t.Voters[:last], t.Voters[last].ID
+	}
+	return t.Voters, relay
+}
 
 // tenures is what the ledger keeps of them.
 type tenures struct {
@@ -48,6 +66,8 @@ type tenures struct {
 	RowsFrom *auction.Slot
 	// Uncut is set until the first tenure begins, on a disk that was filled before it had any retention.
 	Uncut bool
+	// Owner is the id under which the folder last ran.
+	Owner *roster.RelayID
 }
 
 func (t *tenures) clip(first, end auction.Slot) {
@@ -97,7 +117,33 @@ func (l *Ledger) readTenures() (t tenures, stored []byte, err error) {
 	if stored, err = l.table.claim(tenuresKey); stored != nil {
 		err = json.Unmarshal(stored, &t)
 	}
+	if err == nil && t.RowsFrom == nil && len(t.List) > 0 {
+		err = l.undoRollback(&t)
+	}
+	if t.Owner != nil && *t.Owner != l.config.Self {
+		for _, list := range [][]tenure{t.List, t.Firsthand} {
+			for i := range list {
+				list[i] = list[i].inheritedFrom(*t.Owner)
+			}
+		}
+		t.Growing = false
+	}
+	t.Owner = &l.config.Self
 	return t, stored, err
+}
+
+func (l *Ledger) undoRollback(t *tenures) error {
+	var spare tenures
+	stored, err := l.table.claim(spareTenuresKey)
+	if stored != nil {
+		err = json.Unmarshal(stored, &spare)
+	}
+	// Rows before the first tenure may have been removed meanwhile.
+	t.Firsthand = clipped(spare.Firsthand, t.List[0].First, lastSlot)
+	for i := range t.Firsthand {
+		t.Firsthand[i] = t.Firsthand[i].inheritedFrom(*spare.Owner)
+	}
+	return err
 }
 
 // Retire gives a row to each bid that retention is about to delete, if rows are to outlive bids.
@@ -178,7 +224,11 @@ func (l *Ledger) changeTenures(change func(*tenures)) error {
 	if err != nil || bytes.Equal(next, stored) {
 		return err
 	}
-	return l.table.setClaim(tenuresKey, stored, next)
+	if err := l.table.setClaim(tenuresKey, stored, next); err != nil {
+		return err
+	}
+	spare, _ := l.table.claim(spareTenuresKey) // setClaim reads it again
+	return l.table.setClaim(spareTenuresKey, spare, next)
 }
 
 const lastSlot = ^auction.Slot(0)

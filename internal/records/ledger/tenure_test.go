@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -174,14 +175,46 @@ func TestADiskVouchesUnderItsRelaysNewKey(t *testing.T) {
 	}
 	today, err := roster.New(seated(0, 3, 4))
 	require.NoError(t, err)
-	blank, kept := holding{Expiry: expiry{Below: 100}}, holding{Expiry: expiry{100, []tenure{{0, 100, seated(0, 1, 2)}}}}
+	kept := func(owner roster.RelayID) holding {
+		return holding{Expiry: expiry{100, []tenure{tenure{0, 100, seated(0, 1, 2)}.inheritedFrom(owner)}}}
+	}
+	blank := holding{Expiry: expiry{Below: 100}}
 	judge := func(heard map[roster.RelayID]holding) error {
 		return (&coverage{newest: today, heard: heard}).checkExpiry(Query{Oldest: 50, Newest: 50}, nil)
 	}
-	require.NoError(t, judge(map[roster.RelayID]holding{0: kept, 3: kept, 4: kept}))
-	require.ErrorIs(t, judge(map[roster.RelayID]holding{0: kept, 3: blank, 4: blank}), errExpired)
-	require.ErrorIs(t, judge(map[roster.RelayID]holding{0: blank, 3: kept, 4: blank}), errExpired)
-	require.ErrorIs(t, judge(map[roster.RelayID]holding{0: blank, 3: kept}), errIncomplete)
+	require.NoError(t, judge(map[roster.RelayID]holding{0: blank, 3: kept(1), 4: kept(2)}))
+	require.ErrorIs(t, judge(map[roster.RelayID]holding{0: blank, 3: kept(1), 4: kept(1)}), errExpired)
+	require.ErrorIs(t, judge(map[roster.RelayID]holding{0: blank, 3: kept(1)}), errIncomplete)
+
+	_, err = roster.New(kept(1).Expiry.Tenures[0].Voters)
+	require.Error(t, err, "v0.6.0 must pass over an inherited tenure")
+}
+
+func TestOneDisksWordCountsOnceWhereverItIsRestored(t *testing.T) {
+	n := newAging(t, 500)
+	n.reach(1051)
+	n.wipe(1, 1051)
+	n.wipe(2, 1051)
+	backup, err := n.relays[0].table.claim(tenuresKey)
+	require.NoError(t, err)
+	require.NoError(t, n.relays[1].table.setClaim(tenuresKey, nil, backup))
+	n.reach(1052)
+	n.requireRefused(auction.Expired, inSlot(950))
+}
+
+func TestTenuresOutlastARollback(t *testing.T) {
+	n := newAging(t, 500)
+	n.loseBids(0, 1)
+	n.reach(1061)
+	for _, r := range n.relays {
+		all, stored, err := r.readTenures()
+		require.NoError(t, err)
+		known, err := json.Marshal(map[string]any{"List": all.List, "Retired": all.Retired, "Growing": all.Growing, "From": all.From, "WholeFrom": all.WholeFrom})
+		require.NoError(t, err)
+		require.NoError(t, r.table.setClaim(tenuresKey, stored, known))
+	}
+	n.reach(1062)
+	require.Equal(t, []int64{30, 20, 10}, n.find(Received, inSlot(950)))
 }
 
 // A disk that hovers at its reserve begins a tenure after each deletion.
