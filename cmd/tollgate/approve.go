@@ -1,11 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -25,20 +28,33 @@ type memberFlags struct {
 	Config string `default:"tollgate.toml" help:"The config file of a running relay on this machine." placeholder:"FILE"`
 }
 
-// head returns the newest agreed roster, with its seats as they are, and the path of the relay's roster file.
-func (f *memberFlags) head(ctx context.Context) (head *membership.File, path string, err error) {
-	settings, err := config.Load(f.Config)
-	if err != nil {
-		return nil, "", err
+// head returns the newest agreed roster, with its seats as they are, and the relay's settings.
+func (f *memberFlags) head(ctx context.Context) (head *membership.File, settings *config.Relay, err error) {
+	if settings, err = config.Load(f.Config); err != nil {
+		return nil, nil, err
 	}
 	var link message.Link
 	if err := status.Fetch(ctx, settings.AdminListen, "/roster", &link); err != nil {
-		return nil, "", fmt.Errorf("ask the relay at %s for its roster: %w", settings.AdminListen, err)
+		return nil, settings, fmt.Errorf("ask the relay at %s for its roster: %w", settings.AdminListen, err)
 	}
 	if head, err = directory.Read(link.Document); err == nil {
 		head, err = head.Reseated(link.Seating)
 	}
-	return head, settings.Roster, err
+	return head, settings, err
+}
+
+// rostersOnDisk returns a relay's installed file, and the newest agreed roster in its data folder. Either may be nil.
+func rostersOnDisk(configPath string) (installed *config.Roster, agreed *membership.File) {
+	if settings, err := config.Load(configPath); err == nil {
+		if installed, err = config.LoadRoster(settings.Roster); err == nil {
+			agreed = installed.AgreedIn(settings.DataDir)
+		}
+	}
+	return installed, agreed
+}
+
+func hasRelay(file *membership.File, name string) bool {
+	return slices.Contains(slices.Collect(maps.Values(file.Names)), name)
 }
 
 // asEdited returns the text of an agreed roster, with the edits of any later file that waits at path.
@@ -65,15 +81,27 @@ func asEdited(head *membership.File, path string) ([]byte, error) {
 
 // choose installs a roster, and gives the relay the operator's word for it in place of any other.
 func (f *memberFlags) choose(ctx context.Context, path string, text []byte, word membership.Approved) (now membership.Progress, err error) {
-	if err = installRoster(path, text); err == nil {
-		err = status.Change(ctx, f.Config, "/roster", word, &now)
+	if err := installRoster(path, text); err != nil {
+		return now, fmt.Errorf("install the roster: %w\nRun this as a user who may write beside %s. "+
+			"Or put the file there first: the proposal before approving it, or what `tollgate roster show` prints to withdraw", err, path)
 	}
+	err = status.Change(ctx, f.Config, "/roster", word, &now)
 	return now, err
+}
+
+// isInstalled spares a write, which a container's read-only mount would refuse.
+func isInstalled(path string, text []byte) bool {
+	there, err := config.LoadRoster(path)
+	if err != nil {
+		return false
+	}
+	same, err := there.Marshal()
+	return err == nil && bytes.Equal(same, text)
 }
 
 func installRoster(path string, text []byte) error {
 	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
+	if err != nil || isInstalled(path, text) {
 		return err
 	}
 	// A roster holds no secret, and the relay's user may not be this one.
@@ -90,11 +118,14 @@ func installRoster(path string, text []byte) error {
 type rosterShowCmd struct{ memberFlags }
 
 func (c *rosterShowCmd) Run(ctx context.Context) error {
-	head, path, err := c.head(ctx)
+	head, settings, err := c.head(ctx)
 	if err != nil {
-		return err
+		if _, head = rostersOnDisk(c.Config); head == nil {
+			return err
+		}
+		fmt.Fprintln(os.Stderr, "The relay does not answer. This is the newest roster in its data folder, and the network may have a later one.")
 	}
-	text, err := asEdited(head, path)
+	text, err := asEdited(head, settings.Roster)
 	if err == nil {
 		_, err = os.Stdout.Write(text)
 	}
@@ -115,20 +146,22 @@ func (c *rosterApproveCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	head, path, err := c.head(ctx)
+	head, settings, err := c.head(ctx)
 	if err != nil {
 		return err
 	}
+	// Nobody tells a relay that has left of later rosters, so it cannot check the one that adds it again.
+	returns := next.Version > head.Version+1 && !hasRelay(head, settings.Name) && hasRelay(next.File(), settings.Name)
 	if file := next.File(); file.Network != head.Network {
 		return fmt.Errorf("%s is a roster of %+q, and this relay is in %+q", c.Proposal, file.Network, head.Network)
-	} else if err := file.CanReplace(head); err != nil && file.Fingerprint != head.Listing().Fingerprint {
+	} else if err := file.CanReplace(head); err != nil && file.Fingerprint != head.Listing().Fingerprint && !returns {
 		return fmt.Errorf("%s cannot follow version %d, as %w\nMake it again from what `tollgate roster show` prints", c.Proposal, head.Version, err)
 	}
 	text, err := next.Marshal()
 	if err != nil {
 		return err
 	}
-	now, err := c.choose(ctx, path, text, membership.Approved{Roster: next.Fingerprint(), For: c.For})
+	now, err := c.choose(ctx, settings.Roster, text, membership.Approved{Roster: next.Fingerprint(), For: c.For})
 	if err == nil && now.Version >= next.Version {
 		fmt.Printf("The file is installed, and the network has already agreed on version %d (%v).\n", now.Version, now.Fingerprint)
 	} else if err == nil {
@@ -140,10 +173,11 @@ func (c *rosterApproveCmd) Run(ctx context.Context) error {
 type rosterWithdrawCmd struct{ memberFlags }
 
 func (c *rosterWithdrawCmd) Run(ctx context.Context) error {
-	head, path, err := c.head(ctx)
+	head, settings, err := c.head(ctx)
 	if err != nil {
 		return err
 	}
+	path := settings.Roster
 	if approved, err := config.LoadRoster(path); err == nil && approved.Fingerprint() == head.Listing().Fingerprint {
 		return errors.New("this relay approves no change that has yet to be agreed: undo an agreed one with another")
 	}

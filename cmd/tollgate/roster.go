@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -78,7 +79,7 @@ func printRoster(r *config.Roster) error {
 
 // rosterEdits are the ways in which a roster may differ from the one that it is made from.
 type rosterEdits struct {
-	From    string   `default:"roster.toml" placeholder:"FILE" help:"The roster in force."`
+	From    string   `placeholder:"FILE" help:"The roster in force. The default is roster.toml."`
 	Remove  []string `placeholder:"NAME" help:"Remove a relay. May be repeated."`
 	Promote []string `placeholder:"NAME" help:"Make a relay a voter. May be repeated."`
 	Demote  []string `placeholder:"NAME" help:"Make a relay a follower. May be repeated."`
@@ -86,7 +87,7 @@ type rosterEdits struct {
 }
 
 func (e *rosterEdits) print(derive func(*config.Roster, config.Change) (*config.Roster, error)) error {
-	r, err := config.LoadRoster(e.From)
+	r, err := config.LoadRoster(cmp.Or(e.From, "roster.toml"))
 	if err == nil {
 		r, err = derive(r, config.Change{Halves: e.Halves, Remove: e.Remove, Promote: e.Promote, Demote: e.Demote})
 	}
@@ -114,6 +115,11 @@ type rosterRefoundCmd struct {
 }
 
 func (c *rosterRefoundCmd) Run() error {
+	if installed, agreed := rostersOnDisk("tollgate.toml"); c.Edits.From == "" && agreed != nil && installed.Fingerprint() != agreed.Listing().Fingerprint {
+		return fmt.Errorf("the installed roster is version %d (%v), but the last that this relay saw take over is version %d (%v), whose voters may hold the bids\n"+
+			"Give the roster that was in force as --from. `tollgate roster show` prints this relay's",
+			installed.Version, installed.Fingerprint(), agreed.Version, agreed.Listing().Fingerprint)
+	}
 	return c.Edits.print(func(r *config.Roster, change config.Change) (*config.Roster, error) {
 		return r.Refounded(change, time.Now().Add(config.FoundWithin))
 	})

@@ -40,7 +40,7 @@ func (r *Relay) adminHandler() http.Handler {
 	mux.Handle("GET /slots/{slot}", stories)
 	mux.Handle("GET /metrics", r.metrics)
 	mux.Handle("GET /links", r.onceStarted(func(w http.ResponseWriter, request *http.Request) {
-		status.WriteJSON(w, r.probeLinks(request.Context(), r.home().Relays))
+		status.WriteJSON(w, r.probeLinks(request.Context(), r.home().WithJoiners(r.rosterFile.Load())))
 	}))
 	mux.Handle("GET /roster", r.onceStarted(r.serveHead))
 	secret := func() string { return r.dataDir.Run() }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
-	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/directory"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
@@ -18,7 +17,7 @@ import (
 // key, for long enough to measure the links to its peers.
 func ProbeLinks(ctx context.Context, setup *config.Setup, network *eth.Network) ([]status.Link, error) {
 	r := &Relay{setup: setup, network: network, log: slog.New(slog.DiscardHandler)}
-	held := directory.New(setup.Self, []membership.Epoch{{File: setup.Roster.File()}}, setup.Roster)
+	held := directory.OnDisk(setup)
 	port, err := transport.Listen(r.transportConfig(held))
 	if err != nil {
 		return nil, err
@@ -28,7 +27,7 @@ func ProbeLinks(ctx context.Context, setup *config.Setup, network *eth.Network) 
 	ctx, stop := context.WithCancel(ctx)
 	stopped := make(chan error)
 	go func() { stopped <- port.Run(ctx) }()
-	links := status.Probe(ctx, port, calls, time.Now, setup.Self.ID, setup.Roster.Relays)
+	links := status.Probe(ctx, port, calls, time.Now, setup.Self.ID, held.Home.WithJoiners(setup.Roster))
 	stop()
 	return links, <-stopped
 }

@@ -51,5 +51,9 @@ func (l *Epochs) approves(file *File) bool {
 
 // present goes by the clock too, since a relay that has just started has heard of no auction.
 func (l *Epochs) present() auction.Slot {
-	return max(l.newest(), auction.Slot(max(l.now.Wall, 0)/l.config.Node.SlotDuration)) //nolint:gosec // not negative
+	return max(l.newest(), l.slotByClock())
+}
+
+func (l *Epochs) slotByClock() auction.Slot {
+	return auction.Slot(max(l.now.Wall, 0) / l.config.Node.SlotDuration) //nolint:gosec // not negative
 }

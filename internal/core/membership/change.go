@@ -50,6 +50,7 @@ func (l *Epochs) tend() {
 		l.founded, l.unsaved = true, true
 	}
 	l.nameHeir()
+	l.extendTenure()
 	l.inquire(ready)
 	l.review.move(reviewIdle, reviewDue)
 }
@@ -156,6 +157,7 @@ func (l *Epochs) retire() {
 		l.followChain()
 		l.aside = slices.DeleteFunc(l.aside, func(proposal *epoch) bool { return l.passed(proposal.File) })
 		l.passMarks(l.list[0], t)
+		l.list[0].tenure.Earlier = max(t.tenure.Own, t.tenure.Earlier)
 	}
 }
 

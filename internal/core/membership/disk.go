@@ -37,6 +37,12 @@ type Record struct {
 	Network string `json:"-"`
 }
 
+// Doubt takes back what a record claims, for a folder that may be an old one. Its approval may have been withdrawn since.
+func (r *Record) Doubt() {
+	r.Recovery.Doubt()
+	r.Approval = Approval{}
+}
+
 // load takes in the next record from the disk.
 func (l *Epochs) load(record Record) error {
 	own, err := l.readChain(append(slices.Clone(record.Former), message.Link{Document: record.Document, Seating: record.Seating, Until: Undecided}), false)
@@ -76,6 +82,7 @@ func (l *Epochs) save() {
 	l.saving, l.unsaved = map[*epoch]node.Durable{}, false
 	for _, t := range slices.Concat(l.list, l.aside) {
 		l.saving[t] = t.Durable
+		t.Recovery.Tenure = t.tenure
 		former, untraced := l.pastOf(t)
 		save.Records = append(save.Records, Record{
 			Document: t.Document, Seating: t.Seating, From: t.From, Paxos: t.Paxos, Former: writeLinks(former), After: t.after, Untraced: &untraced,

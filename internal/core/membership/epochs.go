@@ -86,7 +86,8 @@ type epoch struct {
 	// Durable is what the node wants on disk.
 	node.Durable
 	// after is the roster that it replaced, once it is decided.
-	after roster.Fingerprint
+	after  roster.Fingerprint
+	tenure recovery.Tenure
 	// node is nil if this relay is not a member.
 	node *node.Node
 	// repaired is set once this run has audited all of history under the roster, and behind while it must do so again.
@@ -136,6 +137,9 @@ type Epochs struct {
 	nextInquiry, answeredAt time.Duration
 	// informants has a peer that has just spoken under a roster not in hand, if any has.
 	informants []roster.RelayID
+	lineages   map[roster.RelayID]lineage
+	// suspects are to be asked next, as a peer that is astray takes them for its voters.
+	suspects []roster.RelayID
 	// stranger is a roster that a peer holds in place of one of these, as of strangerAt.
 	stranger   roster.Fingerprint
 	strangerAt time.Duration
@@ -157,7 +161,7 @@ func New(config Config, now node.Time) (*Epochs, error) {
 		config: config, installed: config.Installed, now: now, writable: true,
 		random:      rand.New(rand.NewPCG(config.Node.Seed, uint64(config.Node.Self))), //nolint:gosec // must replay from a seed
 		nextInquiry: now.Mono, answeredAt: now.Mono, retrySave: now.Mono, founded: len(config.Saved) > 0,
-		roll: seats.New(config.Node.Self, now.Mono), wholeSince: now.Mono,
+		roll: seats.New(config.Node.Self, now.Mono), wholeSince: now.Mono, lineages: map[roster.RelayID]lineage{},
 	}
 	l.config.Offers, l.levelOnDisk, l.risen = cmp.Or(config.Offers, level.Supported()), LevelOn(config.Saved), level.First
 	l.config.Node.Marks = recovery.NewMarks()
@@ -229,7 +233,7 @@ func (l *Epochs) candidate() *epoch {
 }
 
 func (l *Epochs) add(held Epoch, saved node.Durable) *epoch {
-	t := &epoch{Epoch: held, Durable: saved}
+	t := &epoch{Epoch: held, Durable: saved, tenure: saved.Recovery.Tenure}
 	l.config.Node.Marks.Merge(t.Members, saved.Recovery)
 	t.Level, t.Untraced = max(t.Level, t.Seating.RisesTo, level.First), true
 	if t.lists(l.config.Node.Self, l.config.Key) && t.Level <= l.config.Offers.Newest {
@@ -301,6 +305,7 @@ func (l *Epochs) take(t *epoch, effects []host.Effect) {
 				doubted.Recovery.Witness = false
 			}
 			l.disinherit()
+			l.setApproval(Approval{})
 		case node.Voted:
 			l.voted = true
 			continue

@@ -98,12 +98,15 @@ func (l *Epochs) receive(received node.Received) {
 			l.informants = append(l.informants[:0], received.From)
 			return
 		}
-		received.Message = m.Inner
-		l.stepNode(t, received)
+		if received.Message = m.Inner; l.hears(t, received.From, m.Inner) {
+			l.stepNode(t, received)
+		} else {
+			l.informants = append(l.informants[:0], received.From)
+		}
 	case *message.WhichRoster:
 		l.onWhichRoster(received.From, m)
 	case *message.InForce:
-		l.onInForce(m)
+		l.onInForce(received.From, m)
 	case *message.RollCall:
 		if l.find(m.Roster) == nil {
 			l.informants = append(l.informants[:0], received.From)

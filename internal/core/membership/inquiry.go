@@ -25,7 +25,8 @@ func (l *Epochs) inquire(ready bool) {
 		l.answeredAt = l.now.Mono
 	}
 	peers := l.informants
-	l.informants = nil
+	peers = slices.Concat(peers, l.suspects, l.unheard())
+	l.informants, l.suspects = nil, nil
 	if !ready && latest != nil && l.votesIn(latest) && (latest.node == nil || latest.node.Peers.Queueing() == 0) {
 		// Voters that have left the roster behind no longer answer its recovery probe. If they are only short of CPU, asking one will do.
 		peers = append(peers, latest.Members.AllVoters()...)
@@ -75,6 +76,7 @@ func (l *Epochs) send(to []roster.RelayID, m message.Message) {
 
 // onWhichRoster answers with the whole chain, or with none of it.
 func (l *Epochs) onWhichRoster(from roster.RelayID, inquiry *message.WhichRoster) {
+	l.noteKnown(from, inquiry.Known)
 	answer, held := &message.InForce{}, l.held()
 	if inquiry.Start != l.chain.start() || slices.ContainsFunc(held, func(e message.Epoch) bool { return !slices.Contains(inquiry.Known, e) }) {
 		answer = &message.InForce{Chain: writeLinks(l.chain.links), Partial: l.chain.partial, Held: held}
@@ -83,8 +85,11 @@ func (l *Epochs) onWhichRoster(from roster.RelayID, inquiry *message.WhichRoster
 }
 
 // onInForce takes a peer's word for the chain.
-func (l *Epochs) onInForce(answer *message.InForce) {
+func (l *Epochs) onInForce(from roster.RelayID, answer *message.InForce) {
 	l.answeredAt = l.now.Mono
+	if len(answer.Chain) == 0 {
+		l.lineages[from] = kindred
+	}
 	told, err := l.readChain(answer.Chain, answer.Partial)
 	isHead := func(e message.Epoch) bool { return e.Roster == told.head().Fingerprint && e.From != Undecided }
 	if err != nil || len(told.links) == 0 || !slices.ContainsFunc(answer.Held, isHead) {
@@ -92,6 +97,9 @@ func (l *Epochs) onInForce(answer *message.InForce) {
 	}
 	if rival := cmp.Or(l.chain.rival(told), told.rival(told)); rival != 0 {
 		l.stranger, l.strangerAt = rival, l.now.Mono
+		return
+	}
+	if !l.believes(from, told, answer.Held) {
 		return
 	}
 	merged := l.chain.merged(told)

@@ -101,6 +101,8 @@ func (l *Epochs) explain(now node.Time) string {
 		return "no voter answers: check the links, and ask another member whether this relay is in the current roster"
 	case l.stranger != 0 && now.Mono-l.strangerAt < strangerMemory:
 		return fmt.Sprintf("another relay runs roster %v, with the same version as this one: the network may be split, so see docs/roster-changes.md at once", l.stranger)
+	case len(l.strays()) > 0:
+		return l.strayNote()
 	case latest == nil:
 		return fmt.Sprintf("version %d waits for word from a relay of the roster that it replaces", file.Version)
 	case l.chain.partial:

@@ -55,7 +55,12 @@ type Record struct {
 	LostBids bool `json:",omitempty"`
 	// Heir is the relay that this folder makes a witness under later rosters. It is package membership's to set.
 	Heir *roster.RelayID `json:",omitempty"`
+	// Tenure is package membership's to set.
+	Tenure Tenure `json:",omitzero"`
 }
+
+// Tenure has the last slots that are known to be no later roster's: of the roster itself, and of those before it.
+type Tenure struct{ Own, Earlier auction.Slot }
 
 // Doubt takes back what a record claims, for a folder that is not as its last run left it.
 func (r *Record) Doubt() { r.Witness, r.Heir = false, nil }

@@ -95,7 +95,7 @@ func (d *disk) rostersAfter(writes int) []membership.Record {
 func (d *disk) noticeCopy() {
 	if records := slices.Clone(d.rosters); records != nil {
 		for i := range records {
-			records[i].Recovery.Doubt()
+			records[i].Doubt()
 		}
 		d.apply(&write{rosters: records})
 	}

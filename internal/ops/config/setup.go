@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
-	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/payload/archive"
 	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
@@ -47,7 +46,7 @@ func LoadSetup(path string) (s *Setup, err error) {
 	if s.Shelf, err = s.Relay.shelf(); err != nil {
 		return nil, err
 	}
-	if err := s.Relay.Offers().Admit(membership.LevelOn(datadir.ReadRosters(s.Relay.DataDir))); err != nil {
+	if err := s.Relay.Offers().Admit(datadir.ReadLevel(s.Relay.DataDir)); err != nil {
 		return nil, err // before anything opens a format that it may not know
 	}
 	i := slices.IndexFunc(s.Roster.Relays, func(m Member) bool { return m.Name == s.Relay.Name })

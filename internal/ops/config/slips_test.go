@@ -44,6 +44,7 @@ func TestARosterInTheWrongUnitsIsRefusedUnlessItWasSaved(t *testing.T) {
 		"close_at = '-20s'\n" + good:                                                    "roster.toml:1: close_at: must be after -8s",
 		"close_at = '500s'\n" + good:                                                    "roster.toml:1: close_at: must be after -8s",
 		good + stake + "max_stake_bid_eth = '500000000'":                                "max_stake_bid_eth: 500000000 is over 100000 ETH",
+		good + fmt.Sprintf("[[builders]]\nkey = '%s'\ncollateral_eth = '2000000'", key): "collateral_eth: 2000000 is over 100000 ETH",
 		good + fmt.Sprintf("[[builders]]\nkey = '%s'\nmax_bid_eth = '2000000000'", key): "max_bid_eth: 2000000000 is over 100000 ETH",
 	} {
 		_, err := config.LoadRoster(write(t, dir, "roster.toml", text))

@@ -33,6 +33,7 @@ func (r *Roster) validateUnits(f *tomlfile.File) {
 	}
 	for i, b := range r.Builders {
 		requireEther(fmt.Sprintf("builders.%d.max_bid_eth", i), b.MaxBid)
+		requireEther(fmt.Sprintf("builders.%d.collateral_eth", i), b.Collateral)
 	}
 	if r.OnChainBuilder != nil {
 		requireEther("on_chain_builder.max_stake_bid_eth", r.OnChainBuilder.MaxStakeBid)

@@ -2,6 +2,7 @@
 package directory
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -58,6 +59,16 @@ func New(self config.Member, epochs []membership.Epoch, installed *config.Roster
 	home := membership.Home(epochs, self.ID, self.PeerKey)
 	d.Home, d.HomeFrom = d.rosters[home.Fingerprint], home.From
 	return d
+}
+
+// OnDisk makes a relay's directory from its files and its data folder, whether or not it runs.
+func OnDisk(setup *config.Setup) *Directory {
+	installed := setup.Roster.File()
+	epochs := []membership.Epoch{{File: cmp.Or(setup.Roster.AgreedIn(setup.Relay.DataDir), installed)}}
+	if installed.Version > epochs[0].Version {
+		epochs = append(epochs, membership.Epoch{File: installed, From: membership.Undecided})
+	}
+	return New(setup.Self, epochs, setup.Roster)
 }
 
 // readdress goes by a file that waits behind a move of seats. It is not in hand meanwhile, but only it can be edited.

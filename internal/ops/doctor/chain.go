@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
 
 const (
@@ -127,10 +128,14 @@ func (e *exam) checkFork(network *eth.Network) {
 
 func (e *exam) checkSimulator(ctx context.Context, network *eth.Network) {
 	addresses, listed := e.setup.Relay.Simulators, len(e.setup.Roster.Builders)
+	// The file's builders count only at a founding.
+	known := e.setup.Roster.Version <= 1 && !datadir.HasRun(e.setup.Relay.DataDir)
 	if e.running != nil && e.running.Started {
-		listed = e.running.Builders.Listed // the file has only the first
+		listed, known = e.running.Builders.Listed, true
 	}
 	switch {
+	case len(addresses) == 0 && !known:
+		e.warn("simulator", "there is none, so only listed builders may bid, and their blocks are taken on trust. The list is checked only while the relay runs", "set simulators")
 	case len(addresses) == 0 && listed == 0:
 		e.fail("simulator", "there is none and no builder is listed, so nobody may bid", "set simulators, or run `tollgate builders add` once the relay runs")
 	case len(addresses) == 0:

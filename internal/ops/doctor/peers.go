@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/directory"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/relay"
 )
@@ -38,15 +39,18 @@ func (e *exam) checkPeers(ctx context.Context, network *eth.Network) {
 }
 
 func (e *exam) judgeLinks(links []status.Link) {
-	members := e.setup.Roster
+	members := directory.OnDisk(e.setup).Home
 	answered := map[roster.RelayID]bool{e.setup.Self.ID: true}
 	var silent []string
 	var longest status.Millis
-	for _, m := range members.Relays {
-		if i := slices.IndexFunc(links, func(l status.Link) bool { return l.Relay == m.Name && l.Answered }); i >= 0 {
-			answered[m.ID], longest = true, max(longest, links[i].RoundTrip)
-		} else if !answered[m.ID] {
-			silent = append(silent, describe(m))
+	known := members.WithJoiners(e.setup.Roster)
+	for _, l := range links {
+		name := l.Relay
+		if i := slices.IndexFunc(known, func(m config.Member) bool { return m.ID == l.ID || l.ID == 0 && m.Name == l.Relay }); i >= 0 {
+			answered[known[i].ID], name = l.Answered, describe(known[i])
+		}
+		if longest = max(longest, l.RoundTrip); !l.Answered {
+			silent = append(silent, name)
 		}
 	}
 	finding := "no answer from " + strings.Join(silent, ", ")
@@ -58,7 +62,7 @@ func (e *exam) judgeLinks(links []status.Link) {
 	switch {
 	case len(silent) == 0:
 		e.pass("links", fmt.Sprintf("all %d peers answer, the farthest in %s", len(links), longest))
-	case e.seated().IsQuorum(func(id roster.RelayID) bool { return answered[id] }):
+	case e.seated(members).IsQuorum(func(id roster.RelayID) bool { return answered[id] }):
 		e.warn("links", finding, fix)
 	default:
 		e.fail("links", "most regions are out of reach: "+finding, fix)
@@ -66,13 +70,13 @@ func (e *exam) judgeLinks(links []status.Link) {
 }
 
 // seated returns the roster with the voters that a running relay says it has.
-func (e *exam) seated() *roster.Roster {
-	if e.running != nil {
-		if file, err := e.setup.Roster.WithVoting(e.running.Roster.Voters); err == nil {
+func (e *exam) seated(members *config.Roster) *roster.Roster {
+	if e.running != nil && len(e.running.Roster.Voters) > 0 {
+		if file, err := members.WithVoting(e.running.Roster.Voters); err == nil {
 			return file.Members
 		}
 	}
-	return e.setup.Roster.Members()
+	return members.Members()
 }
 
 func describe(m config.Member) string { return fmt.Sprintf("%s (%s)", m.Name, m.Address) }

@@ -22,9 +22,11 @@ const (
 
 // Link is the result of probing one peer. GET /links lists them.
 type Link struct {
-	Relay     string `json:"relay"`
-	Answered  bool   `json:"answered"`
-	RoundTrip Millis `json:"round_trip_ms"`
+	Relay string `json:"relay"`
+	// ID is missing from the answers of v0.6.0.
+	ID        roster.RelayID `json:"id"`
+	Answered  bool           `json:"answered"`
+	RoundTrip Millis         `json:"round_trip_ms"`
 	// Mismatch is as in Peer.
 	Mismatch string `json:"mismatch,omitempty"`
 	// Ahead is how far the peer's clock is ahead of the prober's, if the route is as long both ways.
@@ -46,7 +48,7 @@ func Probe(ctx context.Context, port *transport.Transport, peers *rpc.Endpoint, 
 	links := make([]Link, len(relays))
 	var probes sync.WaitGroup
 	for i, m := range relays {
-		links[i].Relay = m.Name
+		links[i].Relay, links[i].ID = m.Name, m.ID
 		probes.Go(func() { links[i].measure(ctx, peers, clock, m.ID) })
 	}
 	probes.Wait()

@@ -27,6 +27,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
@@ -64,6 +65,7 @@ type Dir struct {
 	mu         sync.Mutex
 	generation uint64
 	version    version
+	level      level.Level
 }
 
 // Open reads a folder, and seals it for a new run. The marker is a file that was made with the store of
@@ -106,12 +108,15 @@ func open(files vfs.FS, path, marker, volatile string, owner []byte) (*Dir, Cont
 			return nil, found, fmt.Errorf("sync %s: %w", path, err)
 		}
 	}
+	d.version.Doubted = doubt != "" || last.Versions[at].Doubted
 	for i := range found.Records {
 		if at >= 0 {
 			found.Records[i].Recovery = last.Versions[at].Records[i]
 		}
+		if d.version.Doubted {
+			found.Records[i].Doubt()
+		}
 		if record := &found.Records[i].Recovery; doubt != "" {
-			record.Doubt()
 			record.LostBids, found.Doubt = record.LostBids || doubt == otherBids, doubt
 		}
 		d.version.Records = append(d.version.Records, found.Records[i].Recovery)
@@ -138,6 +143,9 @@ func (d *Dir) Save(records []membership.Record) error {
 	defer d.mu.Unlock()
 	rosters, next, err := versionOf(records)
 	if err != nil {
+		return err
+	}
+	if err := d.raiseLevel(membership.LevelOn(records)); err != nil {
 		return err
 	}
 	if next.Digest != d.version.Digest {
@@ -182,6 +190,12 @@ func ReadRun(path string) (string, error) {
 		err = fmt.Errorf("no relay has run on %s", path)
 	}
 	return last.Run, err
+}
+
+// HasRun reports whether a relay has ever saved a roster in a folder.
+func HasRun(path string) bool {
+	last, _ := readSeal(path)
+	return len(ReadRosters(path)) > 0 || len(last.Versions) > 0 && last.Versions[0].Network != ""
 }
 
 // ReadRosters returns the rosters in a folder, oldest first, without opening it. It finds none in a file that it cannot use.

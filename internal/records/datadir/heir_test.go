@@ -39,3 +39,30 @@ func TestAFolderNamesItsLastNetworkWithoutItsRostersButACopyDoesNot(t *testing.T
 	_, found := m.start()
 	require.Empty(t, found.LastNetwork)
 }
+
+func TestACopyOfAFolderHasNoApprovalEvenIfItsFirstRunSavesNothing(t *testing.T) {
+	m, records := newMachine(t), witnessOf("first", 7)
+	records[0].Approval.Until = 100
+	d, _ := m.start()
+	require.NoError(t, d.Save(records))
+	var found Contents
+	for i, script := range []string{"true", "cp -a data copy && rm -r data && mv copy data", "true"} {
+		m.shell(script)
+		d, found = m.start()
+		assert.Equal(t, i == 0, found.Records[0].Approval.Until == 100, "start %d", i)
+	}
+	require.NoError(t, d.Save(records))
+	_, found = m.start()
+	assert.Equal(t, records[0].Approval, found.Records[0].Approval, "it has been given again")
+}
+
+func TestAFolderKeepsItsLevelWithoutItsRosters(t *testing.T) {
+	m, records := newMachine(t), witnessOf("first", 7)
+	records[0].Level = 9
+	d, _ := m.start()
+	require.NoError(t, d.Save(records))
+	m.shell("rm data/rosters.json data/voter.json")
+	d, _ = m.start()
+	require.NoError(t, d.Save(witnessOf("another", 8)))
+	require.EqualValues(t, 9, ReadLevel(d.path))
+}

@@ -42,6 +42,8 @@ type version struct {
 	Records []recovery.Record
 	// Network is the last that the folder has saved a roster of.
 	Network string `json:",omitempty"`
+	// Doubted keeps the doubt about a folder until its rosters.json has been written again.
+	Doubted bool `json:",omitempty"`
 }
 
 func versionOf(records []membership.Record) (rosters []byte, v version, err error) {

@@ -1,0 +1,10 @@
+# O3: founding again forgot the level
+
+**How it showed.** A tester (a model) raised a network's level and founded it again. A relay that lacked the level then started on its folder.
+
+**Cause.** Only `rosters.json` had the level, and a new founding deletes that file. Damage to it did the same.
+
+**Fix.** The folder gets an empty `level.N` before `rosters.json` has level N, and a start reads both. Backups copy it.
+The new network still begins at level 6 and rises again, which is safe because a release reads every earlier format. v0.6.0 does not know the file.
+
+**Test.** `TestAFolderKeepsItsLevelWithoutItsRosters`.
