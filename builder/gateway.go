@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
@@ -40,8 +39,20 @@ func (d Dialer) RevokeGateways(ctx context.Context, relayURL string, builder *Se
 			return 0, fmt.Errorf("gateway %s cannot be kept, as it is not this builder's or has been revoked", a.Gateway)
 		}
 	}
-	next := stream.Revoke(builder, last.Number+1+rand.Uint32N(trust.MaxRevocationStep), kept...)
-	return next.Number, d.callRevocations(ctx, relayURL, http.MethodPost, "", next.Bytes(), nil)
+	next := stream.Revoke(builder, last.Next(builder.Public()), kept...)
+	if err := d.callRevocations(ctx, relayURL, http.MethodPost, "", next.Bytes(), nil); err != nil || len(keep) == 0 {
+		return next.Number, err
+	}
+	var now trust.Revoked
+	if err := d.callRevocations(ctx, relayURL, http.MethodGet, "/"+builder.Public().String(), nil, &now); err != nil {
+		return next.Number, err
+	}
+	for _, a := range keep {
+		if !now.Spares(a.Gateway, a.After) {
+			return next.Number, fmt.Errorf("gateway %s was not kept, as another revocation was made at the same time", a.Gateway)
+		}
+	}
+	return next.Number, nil
 }
 
 func (d Dialer) callRevocations(ctx context.Context, relayURL, method, path string, body []byte, answer *trust.Revoked) error {

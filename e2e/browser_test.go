@@ -133,3 +133,39 @@ func TestThePageHoldsItsStateWhileARelayIsReadyOnlyNowAndThen(t *testing.T) {
 	defer relay.Close()
 	require.NoError(t, visit(t, chromium, relay.URL, "steady=body:has(#state.bad):has(#problems .bad)").Run())
 }
+
+func TestThePageShowsWhatWasSoldAndWarnsOfACutTowardsItsRelay(t *testing.T) {
+	chromium := findChromium(t)
+	sideBySide(t)
+	regions := func(detoured bool) []status.Region {
+		return []status.Region{
+			{Name: "here", Fresh: true, Staleness: new(status.Millis), Voters: 1, VotersUp: 1, Detoured: detoured},
+			{Name: "there", Fresh: true, Staleness: new(status.Millis), Voters: 1, VotersUp: 1},
+		}
+	}
+	type object = map[string]any
+	mux := http.NewServeMux()
+	mux.Handle("/", live.Files())
+	for path, body := range map[string]object{
+		"/status": {
+			"region": "here", "ready": true, "problems": []object{}, "regions": regions(false), "staleness_ms": 0,
+			"beacon_nodes": []object{}, "validators": 0, "disk": object{"writable": true},
+		},
+		"/live": {
+			"now": 40000, "genesis": 0, "slot_ms": 12000, "closed": 3,
+			"climbs": []object{
+				{"slot": 1, "parent": "0x01", "steps": [][]int{}},
+				{"slot": 2, "parent": "0x02", "steps": [][]int{{23000, 5}, {24500, 6}}},
+				{"slot": 3, "parent": "0x03", "steps": [][]int{{35000, 7}}},
+			},
+			"winners": []object{{"slot": 2, "block": "0x03", "builder": "acme", "ether": 5, "num_tx": 1}},
+			"looks":   []object{{"relay": "bo", "region": "there", "regions": regions(true)}},
+		},
+	} {
+		mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) { status.WriteJSON(w, body) })
+	}
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	require.NoError(t, visit(t, chromium, server.URL, "#past figure:has-text('slot 1'):has-text('no bid seen')",
+		"#past figure:has-text('slot 2'):has-text('5.000 ETH')", "#links .bad", "steady=#state.warn").Run())
+}

@@ -173,7 +173,7 @@ func (c *gatewayRevokeCmd) Run(ctx context.Context) error {
 			return fmt.Errorf("%s belongs to another builder, %s", path, kept.Authorization.Builder)
 		}
 	}
-	// One at a time, since of two revocations only the later would count.
+	// One at a time, since a second revocation would outdate the number of the first.
 	for _, relay := range c.Relay {
 		attempt, cancel := context.WithTimeout(ctx, 10*time.Second)
 		number, failure := builder.Dialer{}.RevokeGateways(attempt, strings.TrimSpace(relay), key, keep...)

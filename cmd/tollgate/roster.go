@@ -83,13 +83,14 @@ type rosterEdits struct {
 	Remove  []string `placeholder:"NAME" help:"Remove a relay. May be repeated."`
 	Promote []string `placeholder:"NAME" help:"Make a relay a voter. May be repeated."`
 	Demote  []string `placeholder:"NAME" help:"Make a relay a follower. May be repeated."`
+	Voting  []string `placeholder:"NAME" help:"The relays that vote now, if 'tollgate status' says that seats have moved."`
 	Halves  []string `arg:"" optional:"" help:"Files holding what 'tollgate keys' printed, for relays that join or have new keys."`
 }
 
 func (e *rosterEdits) print(derive func(*config.Roster, config.Change) (*config.Roster, error)) error {
 	r, err := config.LoadRoster(cmp.Or(e.From, "roster.toml"))
 	if err == nil {
-		r, err = derive(r, config.Change{Halves: e.Halves, Remove: e.Remove, Promote: e.Promote, Demote: e.Demote})
+		r, err = derive(r, config.Change{Halves: e.Halves, Remove: e.Remove, Promote: e.Promote, Demote: e.Demote, Voting: e.Voting})
 	}
 	if err != nil {
 		return err
@@ -100,12 +101,11 @@ func (e *rosterEdits) print(derive func(*config.Roster, config.Change) (*config.
 type rosterNextCmd struct {
 	Edits     rosterEdits  `embed:""`
 	FirstSlot auction.Slot `placeholder:"SLOT" help:"Take over no sooner than this slot. The default is as soon as a quorum has approved it."`
-	Voting    []string     `placeholder:"NAME" help:"The relays that vote now, if 'tollgate status' says that seats have moved."`
 }
 
 func (c *rosterNextCmd) Run() error {
 	return c.Edits.print(func(r *config.Roster, change config.Change) (*config.Roster, error) {
-		change.FirstSlot, change.Voting = c.FirstSlot, c.Voting
+		change.FirstSlot = c.FirstSlot
 		return r.Next(change)
 	})
 }

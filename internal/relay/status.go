@@ -89,6 +89,7 @@ func (r *Relay) regionsOf(protocol node.Status) []status.Region {
 			Name: members.Regions[i], Fresh: region.Fresh, Staleness: age(region.Staleness), RoundTrip: status.InMillis(region.RoundTrip),
 			Detoured: region.Detoured, Voters: len(members.Members().Voters(roster.Region(i))), VotersUp: region.VotersUp,
 			VotersStoring: region.VotersHolding, VotersPublishing: region.VotersPublishing, Slow: r.linkTimer.Slowness(members.Regions[i]),
+			CutOutward: r.linkTimer.CutOutward(members.Regions[i], region.Detoured, time.Now()),
 		}
 	}
 	return regions

@@ -42,10 +42,17 @@ type Preferred func(ctx context.Context, slot auction.Slot, dependentRoot auctio
 // FollowPreferences listens from two epochs before Gloas, until ctx ends.
 func (c *Client) FollowPreferences(ctx context.Context, to Preferred) {
 	c.keepListening(ctx, func(f *feed) {
-		if c.network.InGloas(c.SlotNow() + auction.Slot(preferencesEpochs*c.network.SlotsPerEpoch)) {
-			c.notePreferences(ctx, f, c.listenToPreferences(ctx, f, to))
+		var err error
+		if c.preferencesAreDue() {
+			err = c.listenToPreferences(ctx, f, to)
 		}
+		c.notePreferences(ctx, f, err)
 	})
+}
+
+// preferencesAreDue can turn false again, if the fork is put off.
+func (c *Client) preferencesAreDue() bool {
+	return c.network.InGloas(c.SlotNow() + auction.Slot(preferencesEpochs*c.network.SlotsPerEpoch))
 }
 
 // keepListening calls listen for every node at once, and again whenever it returns, until ctx ends.
@@ -63,10 +70,11 @@ func (c *Client) keepListening(ctx context.Context, listen func(*feed)) {
 
 // notePreferences records what is wrong with a node's stream, or with nil that nothing is.
 func (c *Client) notePreferences(ctx context.Context, f *feed, err error) {
+	due := c.preferencesAreDue()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	before := f.gossipProblem
-	if f.gossipProblem = ""; err != nil && ctx.Err() == nil {
+	if f.gossipProblem = ""; due && err != nil && ctx.Err() == nil {
 		if f.gossipProblem = err.Error(); f.gossipProblem != before {
 			c.logger.Error("cannot hear proposer preferences from a beacon node", "node", f.node.name, "error", err)
 		}

@@ -130,3 +130,25 @@ func TestANodeThatPassesOnNoPreferencesIsReported(t *testing.T) {
 		require.Equal(t, errNoPreferences.Error(), client.Status()[0].GossipProblem)
 	})
 }
+
+func TestNoPreferencesAreMissedOnceGloasIsCalledOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{SlotsPerEpoch: 4}, 1)
+		_, node := startNode(t, plan, chain.ServerOptions{})
+		upgraded, override := respecified(&wire{handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.Contains(r.URL.RawQuery, preferencesTopic) {
+				http.Error(w, "no such topic", http.StatusBadRequest)
+				return
+			}
+			node.handler.ServeHTTP(w, r)
+		})})
+		client, viewAt := follow(t, upgraded)
+		go client.FollowPreferences(t.Context(), nil)
+		override(values{"GLOAS_FORK_EPOCH": "2", "GLOAS_FORK_VERSION": "0x07000000"})
+		viewAt(plan.Slot(3).Start)
+		require.NotEmpty(t, client.Status()[0].GossipProblem)
+		override(values{})
+		viewAt(plan.Slot(6).Start)
+		require.Empty(t, client.Status()[0].GossipProblem)
+	})
+}

@@ -53,7 +53,7 @@ func (l *Epochs) hears(t *epoch, peer roster.RelayID, m message.Message) bool {
 		l.lineages[peer] = astray
 	}
 	known := l.lineages[peer]
-	return known == kindred || known == unasked && !l.vets(t)
+	return peer == l.config.Node.Self || known == kindred || known == unasked && !l.vets(t)
 }
 
 func (l *Epochs) vets(t *epoch) bool { return t != l.list[0] && l.list[0].tenure.Own > 0 }

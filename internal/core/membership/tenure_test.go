@@ -42,3 +42,11 @@ func TestGossipBringsNoAbandonedHandoverBack(t *testing.T) {
 	l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Roster: 1, Inner: prepare}})
 	require.Zero(t, l.latest().Paxos)
 }
+
+// A payload for this relay's own disk comes back to it as a message.
+func TestASuccessorHearsItsOwnRelayAtOnce(t *testing.T) {
+	l := servedSlot100(t)
+	l.Step(node.Time{}, Installed{File: fileOf(2)})
+	require.True(t, l.hears(l.candidate(), 0, &message.Claim{}))
+	require.False(t, l.hears(l.candidate(), 1, &message.Claim{}))
+}

@@ -2,6 +2,7 @@ package trust
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
 	"strings"
 
@@ -11,7 +12,7 @@ import (
 // Rekeying is a builder's own revocation of its gateways. Its number is its version, and its note lists the gateways that it keeps.
 //
 // An authorization names the last revocation before it, and is good only while that is the last. No clock plays a part.
-// Numbers go up by random steps, so that a mistyped one does not name a revocation that is yet to come.
+// Numbers go up by uneven steps, so that a mistyped one does not name a revocation that is yet to come.
 const Rekeying Kind = "rekeying"
 
 const (
@@ -33,6 +34,11 @@ type Revoked struct {
 // Spares reports whether an authorization that names a revocation is good while r is the last.
 func (r Revoked) Spares(gateway auction.PublicKey, after uint32) bool {
 	return after == r.Number || slices.Contains(r.Kept, gateway.String())
+}
+
+// Next returns the number of the revocation that follows. Two that are made at once get the same, so that neither undoes the other.
+func (r Revoked) Next(builder auction.PublicKey) uint32 {
+	return r.Number + 1 + crc32.Update(r.Number, crc32.IEEETable, builder[:])%MaxRevocationStep
 }
 
 // LastRevocation returns a builder's. If two have one number, it keeps only what both do.

@@ -60,3 +60,19 @@ func TestARevocationVoidsEveryEarlierAuthorizationThatItDoesNotKeep(t *testing.T
 	require.Nil(t, revoke(Revoked{Number: 70}), "a rival with the same number")
 	require.NotNil(t, book.AdmitGateway(owner, kept, 0, 0))
 }
+
+func TestARevocationThatWasMadeAtTheSameTimeBringsNoGatewayBack(t *testing.T) {
+	var book Book
+	owner, gateway := auction.PublicKey{1}, auction.PublicKey{2}
+	book.Merge(Entry{Decision{Builder: owner, Kind: Rekeying}, 3})
+	last := book.LastRevocation(owner)
+	for range 20 {
+		for _, kept := range [][]string{nil, {gateway.String()}} {
+			if entry, refusal := book.Revoke(owner, Revoked{last.Next(owner), kept}); refusal == nil {
+				book.Merge(entry)
+			}
+			require.NotNil(t, book.AdmitGateway(owner, gateway, last.Number, 0))
+		}
+		last = book.LastRevocation(owner)
+	}
+}

@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/text/unicode/norm"
@@ -38,10 +39,33 @@ func (r *Roster) Composed() *Roster {
 // Refounded returns the first roster of a network that takes the place of a loaded roster's.
 func (r *Roster) Refounded(change Change, by time.Time) (*Roster, error) {
 	next, err := r.changed(change)
-	if err == nil {
-		next.Found(by)
+	if err != nil {
+		return nil, err
 	}
-	return next, err
+	next.Found(by)
+	last, err := r.WithVoting(change.Voting)
+	if err != nil {
+		return nil, err
+	}
+	return next, next.checkSurvivors(last.Members)
+}
+
+// checkSurvivors refuses to give away the seat of a voter that may have the last copy of a bid or a record.
+// A new network waits only for its voters, and takes what they have between them for all that there is.
+func (r *Roster) checkSurvivors(last *roster.Roster) error {
+	if last.KeepsACopy(func(id roster.RelayID) bool {
+		return slices.ContainsFunc(r.Relays, func(m Member) bool { return m.ID == id && m.Voter })
+	}) {
+		return nil
+	}
+	for _, m := range r.Relays {
+		takesSeat := func(other Member) bool { return other.Region == m.Region && other.Voter && !last.Votes(other.ID) }
+		if !m.Voter && last.Votes(m.ID) && slices.ContainsFunc(r.Relays, takesSeat) {
+			return fmt.Errorf("%s may have the last copies of bids and records: keep it as a voter, "+
+				"and demote it once the new network has repaired them (if seats had moved, pass those who voted last to --voting)", m.Name)
+		}
+	}
+	return nil
 }
 
 // Network returns the network's full name. Relays talk, and start on a folder, only if they agree on it.

@@ -175,3 +175,21 @@ func TestANewKeyKeepsItsRelaysLocalAddress(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, "10.0.0.1:9063", next.Relays[0].LocalAddress)
 }
+
+func TestANewFoundingGivesNoFollowerTheSeatOfAVoterWithTheLastCopies(t *testing.T) {
+	r, follower := firstRoster(t), memberIn("a", 9)
+	follower.Name, follower.Address, follower.Voter = "a-2", "a:2", false
+	r.put(follower)
+	r = reread(t, r)
+	change := Change{Promote: []string{"a-2"}, Demote: []string{"a-1"}}
+	_, err := r.Refounded(change, time.Now())
+	require.NoError(t, err)
+
+	change.Remove, change.Halves = []string{"b-1", "c-1"}, halfOf(t, memberIn("e", 10))
+	_, err = r.Refounded(change, time.Now())
+	require.ErrorContains(t, err, "a-1 may have the last copies")
+
+	change.Voting = []string{"a-2", "b-1", "c-1", "d-1"}
+	_, err = r.Refounded(change, time.Now())
+	require.NoError(t, err)
+}

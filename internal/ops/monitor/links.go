@@ -3,6 +3,7 @@ package monitor
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,7 +13,11 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/survey"
 )
 
-const probeEvery = 2 * time.Second
+const (
+	probeEvery = 2 * time.Second
+	// The end of a one-way cut whose packets arrive gives up its detour within about 5 s.
+	detourSettles = 8 * time.Second
+)
 
 // LinkTimer watches for slow links to other regions. It is safe for concurrent use.
 type LinkTimer struct {
@@ -23,6 +28,9 @@ type LinkTimer struct {
 	AwaitLull func(context.Context)
 
 	slow atomic.Pointer[map[string]*status.Slowness]
+
+	mu            sync.Mutex
+	detouredSince map[string]time.Time
 }
 
 // Run probes until ctx ends.
@@ -42,4 +50,20 @@ func (t *LinkTimer) Slowness(region string) *status.Slowness {
 		return (*slow)[region]
 	}
 	return nil
+}
+
+// CutOutward notes whether messages to a region take a detour, and reports whether that has lasted.
+func (t *LinkTimer) CutOutward(region string, detoured bool, now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	since, known := t.detouredSince[region]
+	switch {
+	case !detoured:
+		delete(t.detouredSince, region)
+	case t.detouredSince == nil:
+		t.detouredSince = map[string]time.Time{region: now}
+	case !known:
+		t.detouredSince[region] = now
+	}
+	return detoured && known && now.Sub(since) >= detourSettles
 }

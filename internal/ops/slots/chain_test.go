@@ -58,3 +58,10 @@ func TestARelayWhoseNodesHaveStalledDoesNotCallABlockDelivered(t *testing.T) {
 	r.nextBuildsOn(key.Parent)
 	require.Equal(t, Unknown, r.OutcomeOf(row), "peers have seen a reorg")
 }
+
+func TestABlockIsMissedIfTheNextSlotBuildsOnALateOneThatWasNeverAParent(t *testing.T) {
+	r := newRelay()
+	r.Published(ours, 0, auction.Relayed, "")
+	r.nextBuildsOn(auction.Hash{0x1a, 0x7e})
+	require.Equal(t, Missed, tell(t, r).Outcome)
+}

@@ -245,8 +245,12 @@ func (f facts) voterDown(found report) {
 
 func (f facts) linkCut(found report) {
 	for _, r := range f.Regions {
-		if r.Detoured && !r.unreachable() {
+		switch {
+		case !r.Detoured || r.unreachable():
+		case r.CutOutward:
 			found(r.Name, nil, "packets from %s do not arrive in %s, so its messages take a longer way", f.Region, r.Name)
+		default:
+			found(r.Name+" either way", nil, "messages between %s and %s take a longer way, and it is not known yet which way is cut", f.Region, r.Name)
 		}
 	}
 }

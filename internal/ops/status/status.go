@@ -160,8 +160,10 @@ type Region struct {
 	Fresh     bool    `json:"fresh"`
 	Staleness *Millis `json:"staleness_ms"`
 	RoundTrip Millis  `json:"round_trip_ms"`
-	// Detoured means that what this relay sends there does not arrive, and goes through another relay instead.
+	// Detoured means that what this relay sends there goes through another relay.
 	Detoured bool `json:"detoured"`
+	// CutOutward is set once the detour has lasted. At first both ends of a one-way cut take one, as both lose their replies.
+	CutOutward bool `json:"cut_outward,omitempty"`
 	// Slow is set while the link is much slower than usual.
 	Slow     *Slowness `json:"slow,omitempty"`
 	Voters   int       `json:"voters"`

@@ -55,6 +55,8 @@ function drawPanels(status, scene) {
   const looks = scene.looks ?? [];
   const { map, faults } = regionMap(status, looks, part("map").clientWidth);
   draw("links", faults);
+  // Only the sending end of a one-way cut lists it as a problem.
+  if (faults.length > 0) showState(STATES.warned);
   draw("vitals", vitals(status));
   draw("auction", currentAuction(scene, part("auction").clientWidth));
   draw("past", pastAuctions(scene));

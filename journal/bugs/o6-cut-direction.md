@@ -1,0 +1,9 @@
+# O6: a one-way cut got the wrong direction, and then a green badge
+
+**How it showed.** A tester (a model) watched the page of a cut's receiving end. For 4 s it named the direction that worked. It then said "Ready" above a red "Cut".
+
+**Cause.** Both ends take a detour at first, and `link_cut` took any detour for an outward cut. The badge went only by the relay's own problems.
+
+**Fix.** Status names a direction once the detour has lasted 8 s, as [the map does](cut-direction.md). The badge warns while the page lists a faulty link.
+
+**Tests.** `TestACutGetsItsDirectionOnlyOnceTheDetourHasLasted` and `TestThePageShowsWhatWasSoldAndWarnsOfACutTowardsItsRelay`.
