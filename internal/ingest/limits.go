@@ -38,9 +38,9 @@ type limiters struct {
 	// Keys are free, so listed builders have a share that strangers cannot touch.
 	listed, strangers share
 
-	uploaded, bidMemory, savedBidMemory, subscribers, buildersBlobs, allBlobs *web.Limiter
-	buildersTransactions, allTransactions                                     *web.Limiter
-	readingBack, askingVerdicts, blobsUploading, transactionsUploading        *web.Queue
+	uploaded, bidMemory, savedBidMemory, subscribers, buildersBlobs, allBlobs          *web.Limiter
+	buildersTransactions, allTransactions                                              *web.Limiter
+	readingBack, readingArchive, askingVerdicts, blobsUploading, transactionsUploading *web.Queue
 }
 
 // share is what one class of builders has for its streams.
@@ -68,6 +68,7 @@ func newLimiters(mux *web.Mux, l Limits) limiters {
 		buildersBlobs:  mux.Report("blobs_ahead", &web.Limiter{What: "blobs sent ahead", PerKey: maxBlobsPerBuilder}),
 		allBlobs:       mux.Report("blobs_ahead", &web.Limiter{PerKey: maxBlobs}),
 		readingBack:    &web.Queue{What: "read-backs", Width: 32, Patience: web.Patience},
+		readingArchive: &web.Queue{What: "read-backs from the archive", Width: 32, Patience: web.Patience},
 		askingVerdicts: &web.Queue{What: "look-ups of verdicts", Width: 32, Patience: web.Patience},
 		blobsUploading: mux.ReportQueue("blobs_ahead", &web.Queue{What: "blobs", Width: maxBlobUploads, Patience: web.Patience}),
 

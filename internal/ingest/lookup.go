@@ -57,6 +57,11 @@ func (a *API) duties(w http.ResponseWriter, r *http.Request) error {
 	return web.WriteJSON(w, rows)
 }
 
+// Archive is a Backend that reads some slots from an archive, which may be slow.
+type Archive interface {
+	IsArchived(auction.Slot) bool
+}
+
 // savedBid gives a builder back its own submission.
 func (a *API) savedBid(w http.ResponseWriter, r *http.Request) error {
 	slot, blockHash, err := web.SlotAndHashIn(r, "block_hash")
@@ -73,8 +78,12 @@ func (a *API) savedBid(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	queue := a.readingBack
+	if archive, ok := a.backend.(Archive); ok && archive.IsArchived(slot) {
+		queue = a.readingArchive
+	}
 	var pieces payload.Payload
-	err = a.readingBack.Run(r.Context(), web.ClientOf(r), func() (err error) {
+	err = queue.Run(r.Context(), web.ClientOf(r), func() (err error) {
 		pieces, err = a.backend.SavedBid(r.Context(), slot, blockHash, builder)
 		return err
 	})

@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/timetable"
+	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/ops/backup"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -43,8 +44,10 @@ func (r *Relay) newestSlot() auction.Slot {
 	return max(r.auctions.Newest(), r.network.SlotAt(r.networkTime())+1)
 }
 
-// isArchived reports whether the archive may have the only copies of a slot's bids. A refilled disk cannot know what the one before it deleted.
-func (r *Relay) isArchived(slot auction.Slot) bool {
+var _ ingest.Archive = measured{}
+
+// IsArchived reports whether the archive may have the only copies of a slot's bids. A refilled disk cannot know what the one before it deleted.
+func (r *Relay) IsArchived(slot auction.Slot) bool {
 	return r.archive.reader != nil && (slot < r.expiredBelow() || slot < r.store.WholeFrom() && !timetable.IsLive(slot, r.newestSlot()))
 }
 
@@ -53,7 +56,7 @@ type savedBids struct{ *Relay }
 
 func (r savedBids) Get(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
 	bid, p, err := r.store.Get(ref)
-	if err != nil && r.isArchived(ref.Slot) {
+	if err != nil && r.IsArchived(ref.Slot) {
 		if bid, p, err = r.archive.reader.Get(ref); err != nil {
 			r.log.Warn("could not read a bid from the archive", "slot", ref.Slot, "error", err)
 		}
@@ -62,12 +65,12 @@ func (r savedBids) Get(ref auction.Ref) (*auction.Bid, payload.Payload, error) {
 }
 
 func (r savedBids) IsDistant(ref auction.Ref) bool {
-	return r.isArchived(ref.Slot) && len(r.store.Lacks([]auction.Ref{ref})) > 0
+	return r.IsArchived(ref.Slot) && len(r.store.Lacks([]auction.Ref{ref})) > 0
 }
 
 func (r savedBids) find(slot auction.Slot, blockHash auction.Hash) (valid, staged []*auction.Bid, err error) {
 	valid, staged, err = r.store.FindWithStaged(slot, blockHash)
-	if err == nil && len(valid) == 0 && r.isArchived(slot) {
+	if err == nil && len(valid) == 0 && r.IsArchived(slot) {
 		valid, err = r.archive.reader.Find(slot, blockHash)
 	}
 	return valid, staged, err

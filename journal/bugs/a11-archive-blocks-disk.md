@@ -4,6 +4,6 @@
 
 **Cause.** All read-backs shared one serial queue, and each repeat of a fetch added a read.
 
-**Fix.** The archive is read outside that queue, and the requests for one bid share a read.
+**Fix.** The archive is read outside that queue, and the requests for one bid share a read. Read-backs of archived slots also have their own places at the relay that is asked.
 
-**Test.** `TestNoReadOfTheDiskWaitsForTheArchive`.
+**Tests.** `TestNoReadOfTheDiskWaitsForTheArchive` and `TestAHungArchiveTakesNoPlaceFromOtherReadBacks`.
