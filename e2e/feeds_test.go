@@ -113,23 +113,44 @@ func TestABidWithAnotherBranchsGasLimitIsNotServedOnceTheChainsOwnIsHeard(t *tes
 	requireStandInRefused(t, func(bid *ethtest.Bid) { bid.GasLimit++ })
 }
 
-// requireStandInRefused saves an edited bid while another branch's preferences, which ask for just that, stand in.
-func requireStandInRefused(t *testing.T, edit func(*ethtest.Bid)) {
-	t.Helper()
-	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s")
+// awaitStandIn returns an edited bid once its auction is open, and another branch's preferences, which ask for just that, stand in.
+func (n *network) awaitStandIn(edit func(*ethtest.Bid)) (_ *chain.Slot, _ ethtest.Submission, sendOwn func()) {
 	slot := n.Plan.Slot(n.nextAuction().Number + 4)
 	a, standIn := slot.Final().Attributes, n.newBid(slot.Final(), 200*gwei)
 	edit(&standIn)
 	dropped := ethtest.PreferencesOn(n.eth, slot.Number, int(a.ProposerIndex), auction.Hash{1}, standIn.FeeRecipient).Message
 	dropped.TargetGasLimit = standIn.GasLimit
-	var sendOwn func()
 	for region := range n.Scenario.Network.Regions {
 		sendOwn = n.Feed(region).HoldPreferences(slot.Number)
 		n.Feed(region).SendPreferences(ethtest.SignPreferences(n.eth, dropped))
 	}
 
 	sleepUntil(slot.Final().Announced.Add(200 * time.Millisecond))
-	n.insist(t, usEast, bidsPath, sszType, standIn.Submit(n.body(slot.Number, 0)).SSZ()).require(t, http.StatusOK)
+	return slot, standIn.Submit(n.body(slot.Number, 0)), sendOwn
+}
+
+func TestAReplaceableBidOnAnotherBranchsPreferencesIsWithdrawn(t *testing.T) {
+	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s")
+	gateway := n.gatewayTo(t, 1, usEast)
+	for range 4 { // a busy machine may miss an auction
+		slot, standIn, sendOwn := n.awaitStandIn(func(bid *ethtest.Bid) { bid.FeeRecipient = eth.Address{0xff} })
+		a, stored := slot.Final().Attributes, bytes.Contains(asRbuilder(t, gateway.url(), 1, "", standIn).body, []byte(`"stored"`))
+		for sendOwn(); stored && time.Now().Before(slot.Start); {
+			time.Sleep(settleTime)
+			if n.call(t, tokyo, payloadBidPath(a), sszType, ethtest.Encode(n.auth(a, ethtest.URL), true)).status == http.StatusNoContent {
+				return
+			}
+		}
+	}
+	require.FailNow(t, "no such bid was stored and then withdrawn")
+}
+
+func requireStandInRefused(t *testing.T, edit func(*ethtest.Bid)) {
+	t.Helper()
+	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s")
+	slot, standIn, sendOwn := n.awaitStandIn(edit)
+	a := slot.Final().Attributes
+	n.insist(t, usEast, bidsPath, sszType, standIn.SSZ()).require(t, http.StatusOK)
 	sendOwn()
 	for relay := range n.Relays() {
 		var got answer

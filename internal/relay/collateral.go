@@ -39,9 +39,15 @@ func (r *Relay) inquire(q collateral.Inquiry) {
 	if err != nil {
 		r.log.Warn("could not search for a block that was sold on collateral", "slot", q.Slot, "error", err)
 	}
-	for _, finding := range q.Conclude(collateral.Evidence{Valid: valid, Staged: staged, Paid: r.hasPaid, AwaitsVerdict: r.builders.AwaitsVerdict, Simulate: r.rerun}) {
+	for _, finding := range q.Conclude(collateral.Evidence{Valid: valid, Staged: staged, Lost: r.hasLost, Paid: r.hasPaid, AwaitsVerdict: r.builders.AwaitsVerdict, Simulate: r.rerun}) {
 		r.perform(finding)
 	}
+}
+
+func (r *Relay) hasLost(bid *auction.Bid) bool {
+	header, err := eth.ParseHeader(bid)
+	sold, found := r.ledger.DeliveredIn(bid.Key.Slot)
+	return err == nil && found && sold.Proposer == header.Trace().Proposer && sold.Rank.BlockHash != bid.Rank.BlockHash
 }
 
 func (r *Relay) hasPaid(bid *auction.Bid) bool {

@@ -24,7 +24,7 @@ func (r *Relay) perform(effect host.Effect) {
 	case host.Send:
 		r.messages.Send(e.To, e.Message, e.Redundant)
 	case notices.Heard:
-		r.heed(notices.Notice(e))
+		r.heard(notices.Notice(e))
 	case peers.Hops:
 		r.transport.SetHops(e)
 	case host.SendPayload:
@@ -68,9 +68,6 @@ func (r *Relay) perform(effect host.Effect) {
 		r.look(e)
 	case delivery.Examine:
 		go r.examine(e)
-	case delivery.Suspicion:
-		r.suspects.of(e.Slot).Store(&e)
-		r.slots.Unimported(e.Slot, len(e.Suspects) > 0)
 	case delivery.Pin:
 		r.payloads.Soon(func(c *courier.Courier) { c.Pin(e.Bid.Ref()) })
 		go r.contentsOf(e.Block, e.Bid)
@@ -95,6 +92,7 @@ func (r *Relay) perform(effect host.Effect) {
 		r.metrics.WaitedForProof(e.For, e.Proved)
 	case headers.Leading:
 		r.timeVisible(e.Bid)
+		r.leaders.byParent.Store(e.Bid.Key.Bare(), e.Bid)
 		r.ingest.TopChanged(e.Bid)
 		r.slots.Leading(e.Bid)
 		if !e.Bid.Pledged { // it beats nothing for good
@@ -102,6 +100,7 @@ func (r *Relay) perform(effect host.Effect) {
 			r.simulations.Leading(e.Bid)
 		}
 	case headers.Vacant:
+		r.leaders.byParent.Delete(e.Key.Bare())
 		r.ingest.TopVacated(e.Key)
 		r.verdicts.Vacated(e.Key)
 	case delivery.Delivered:

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -99,6 +100,7 @@ type Relay struct {
 	auctions *terms.Auctions
 	headers  servedHeaders
 	suspects suspects
+	leaders  leaders
 	prepared prepared
 	onChain  *onchain.Identity
 	treasury *onchain.Treasury
@@ -166,13 +168,16 @@ func (r *Relay) run(ctx context.Context) error {
 func (r *Relay) loops() []func(context.Context) {
 	return []func(context.Context){
 		r.beacon.FollowVotes, r.shareDuties, r.tendDisk, r.repairer.Run, r.monitor.Run, r.watchForHangs, r.linkTimer.Run, r.logRosters, r.awaitVerdict,
-		r.registry.Run, r.preferences.Run, r.stakeBook.Run, r.builders.Run, r.ledger.Run, r.storyKeeper.Run, r.gossipBids, r.fixTermsAhead,
+		r.registry.Run, r.preferences.Run, r.stakeBook.Run, r.builders.Run, r.ledger.Run, r.storyKeeper.Run, r.gossipBids, r.judgeLeaders, r.fixTermsAhead,
 		func(ctx context.Context) { r.driver.run(ctx, r.beacon.CatchUp) },
 		func(ctx context.Context) { r.beacon.Follow(ctx, r.observe) },
 		func(ctx context.Context) {
 			r.beacon.FollowPreferences(ctx, r.preferences.SetWishes)
 		},
 		func(ctx context.Context) { r.beacon.GuardStake(ctx, r.onChain.CheckOwnBid) },
+		func(ctx context.Context) {
+			r.beacon.KeepEvidence(ctx, filepath.Join(r.setup.Relay.DataDir, "evidence"))
+		},
 		func(ctx context.Context) { r.onChain.Watch(ctx, r.beacon.Builder, r.log) },
 		func(ctx context.Context) { r.simulators.Run(ctx, r.network) },
 	}

@@ -20,7 +20,8 @@ and with none the stake pays. One of P4, P6 and the stake must give way. It is t
 Nothing did slash it, though, unless some node of the chain saw both blocks and cared to. So a relay now does (`chain/beacon/rivals.go`). It reports only blocks that nodes have taken, which anybody
 could report, and only if the winner has this network's bid, takes stake and has no envelope. `process_proposer_slashing` then removes the pending payment.
 On running relays, with a mock that checks both signatures, all three reported such a proposer, and none did when the first block won. No chain that applies slashings has been run.
-The stake still pays if every relay that saw the first block restarts within two slots, if a reorg changes the winner [over four slots later](n-rival-unreported.md), or if no block includes the report in time.
+A restart used to lose the first block, so a relay now keeps two epochs of them on disk, from about 50 ms after it sees each (`chain/beacon/evidence.go`). `TestARestartedRelayReportsALoserThatItsNodeNoLongerShows` covers that.
+The stake still pays if a reorg changes the winner [over four slots later](n-rival-unreported.md), or if no block includes the report in time.
 
 **A later find.** A tester of the clients (a model) took the stake with no report, on running relays. The loser was self-built, or was never a node's head, and relays noted only heads with their own bid.
 No payload had left, but nodes that have seen a rival refuse an envelope for good under `consensus_and_equivocation`, as the Beacon API demands. Three things changed.

@@ -6,4 +6,4 @@ A tester (a model) found this on eb72a14f, with unchanged relays and mock nodes.
 - **Cause:** The cut named one sequence, and headers and voters looked only at bans.
 - **Fix:** One rule, `delivery.WhyNotSell`, refuses headers and picks cuts. It covers bans, suspicion, and pledges that are forfeited or beyond their collateral. A forfeit now also takes effect again after `reinstate`.
 - **Test:** `TestAPledgeIsSoldOnlyWhileCollateralCoversIt`, and in the simulator `TestAPledgeThatMayNoLongerBeSoldGivesWayToTheNextBest`. The checker `P7-stands` now lets a suspect's replaceable bid be cut. Before, the relay refused that header outside the simulator.
-- **Cost:** A request gets 503 between the forfeit and the cut. A suspect that is cleared must bid again. Offers, the stake and preferences still have checks of their own.
+- **Cost:** A request gets 503 between the forfeit and the cut. A suspect that is cleared must bid again. [M15](m15-suspect-at-a-change.md) and [M16](m16-unpayable-leader.md) extend the rule.

@@ -36,6 +36,8 @@ type Import struct{ auction.Pledge }
 type Evidence struct {
 	// Valid and Staged are the copies on its disk.
 	Valid, Staged []*auction.Bid
+	// Lost reports whether the records show another payload as delivered to the bid's proposer.
+	Lost func(*auction.Bid) bool
 	// Paid reports whether the chain has the block, and the bid's payment went through.
 	Paid func(*auction.Bid) bool
 	// AwaitsVerdict reports whether the lien still stands, and its block is not known to have failed.
@@ -47,7 +49,7 @@ type Evidence struct {
 // Conclude returns a Discharge, or else any Import and Forfeit.
 func (q Inquiry) Conclude(e Evidence) (findings []host.Effect) {
 	discharge := []host.Effect{Discharge{q.Pledge}}
-	if slices.ContainsFunc(e.Valid, func(bid *auction.Bid) bool { return answersFor(bid, q.Pledge) }) {
+	if slices.ContainsFunc(e.Valid, func(bid *auction.Bid) bool { return answersFor(bid, q.Pledge) }) || slices.ContainsFunc(e.Staged, e.Lost) {
 		return discharge
 	}
 	copies := slices.DeleteFunc(slices.Clone(e.Staged), func(bid *auction.Bid) bool { return !answersFor(bid, q.Pledge) })

@@ -36,6 +36,7 @@ func TestAnyGoodCopyEndsALienAndOnlyThePledgedOneForfeits(t *testing.T) {
 		}
 		require.Equal(t, c.want, q.Conclude(Evidence{
 			Valid: c.valid, Staged: c.staged,
+			Lost:          func(*auction.Bid) bool { return false },
 			Paid:          func(bid *auction.Bid) bool { return bid == c.paid },
 			AwaitsVerdict: func(auction.Pledge) bool { return !c.condemned },
 			Simulate: func(bid *auction.Bid, _ auction.Hash) *auction.Refusal {

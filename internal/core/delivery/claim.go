@@ -157,7 +157,7 @@ func (d *Deliverer) MergeClaim(news message.Claimed) {
 		}
 	}
 	d.addSales(c, news.Sales...)
-	d.reviewSuspicion(news.Slot)
+	d.postFindings(turn{news.Slot, news.Proposer})
 }
 
 // onClaim accepts the first signed block that a voter sees for a turn. Voters

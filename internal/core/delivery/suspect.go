@@ -2,10 +2,12 @@ package delivery
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/notices"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
@@ -17,7 +19,7 @@ const maxSuspects = 8
 var unproved = auction.Refuse(auction.BuilderNotAllowed,
 	"beacon nodes have not imported this builder's block of the last slot, so in this slot it may bid only on that block")
 
-// Suspicion lists the suspects of a slot. It is emitted whenever they change.
+// Suspicion lists the suspects of a slot.
 type Suspicion struct {
 	Slot     auction.Slot
 	Suspects []message.Suspect
@@ -33,16 +35,47 @@ func (s *Suspicion) Bars(key auction.Key, builder auction.PublicKey) *auction.Re
 }
 
 // WhyNotSell is the rule for a bid that is stored already. Headers are refused by it, and bids that are not firm are cut by it.
-func WhyNotSell(bid *auction.Bid, builder trust.Standing, lastSlot *Suspicion) *auction.Refusal {
-	return cmp.Or(builder.Serve(bid), lastSlot.Bars(bid.Key, bid.Rank.Builder))
+// unpayable is set if the bid rests on a stake that has stopped, or on preferences that are not its proposer's.
+func WhyNotSell(bid *auction.Bid, builder trust.Standing, lastSlot *Suspicion, unpayable *auction.Refusal) *auction.Refusal {
+	return cmp.Or(builder.Serve(bid), lastSlot.Bars(bid.Key, bid.Rank.Builder), unpayable)
 }
 
 // WhyNotBid says why a builder may not bid in an auction just now, if it may not.
 func (d *Deliverer) WhyNotBid(key auction.Key, builder auction.PublicKey) *auction.Refusal {
-	if last := d.slots[key.Slot-1]; last != nil {
-		return last.suspicion.Bars(key, builder)
+	return new(SuspicionOn(d.Notices, key.Slot-1)).Bars(key, builder)
+}
+
+// finding is the record of a notice for the slot after a suspect's. Notices reach the
+// relays of the next roster, which know nothing of the last one's claims.
+type finding struct {
+	// Kind is none of the preferences', so v0.6.0 only passes the notice on.
+	Kind    byte
+	Cleared bool
+	message.Suspect
+}
+
+const findingKind = 0x7f
+
+// IsFinding reports whether a notice changes the Suspicion of the slot before its own.
+func IsFinding(n notices.Notice) bool {
+	return n.Slot != 0 && len(n.Record) > 0 && n.Record[0] == findingKind
+}
+
+// SuspicionOn returns the suspects of a slot that a board has, and has not cleared.
+func SuspicionOn(board *notices.Board, slot auction.Slot) Suspicion {
+	var accused, cleared []message.Suspect
+	for _, n := range board.For(slot + 1) {
+		if !IsFinding(n) {
+			continue
+		}
+		var f finding
+		if _, err := binary.Decode(n.Record, binary.BigEndian, &f); err == nil && f.Cleared {
+			cleared = append(cleared, f.Suspect)
+		} else if err == nil {
+			accused = append(accused, f.Suspect)
+		}
 	}
-	return nil
+	return Suspicion{slot, slices.DeleteFunc(accused, func(s message.Suspect) bool { return slices.Contains(cleared, s) })}
 }
 
 // addSuspects keeps the same ones whatever their order.
@@ -53,20 +86,14 @@ func (c *claim) addSuspects(news []message.Suspect) {
 	}
 }
 
-// reviewSuspicion follows a change to one of a slot's claims.
-func (d *Deliverer) reviewSuspicion(slot auction.Slot) {
-	s := d.slot(slot)
-	var suspects []message.Suspect
-	for _, c := range s.claims {
-		for _, suspect := range c.suspects {
-			if !c.cleared && !c.isImported(suspect.Root) {
-				suspects = append(suspects, suspect)
-			}
+// postFindings follows a change to a claim.
+func (d *Deliverer) postFindings(t turn) {
+	c := d.claimOf(t)
+	for _, s := range c.suspects {
+		record, _ := binary.Append(nil, binary.BigEndian, finding{findingKind, c.cleared || c.isImported(s.Root), s}) // it has a fixed size
+		if n := (notices.Notice{Slot: t.slot + 1, Record: record}); d.Notices.Post(n) {
+			d.Emit(notices.Heard(n))
 		}
-	}
-	if slices.SortFunc(suspects, message.Suspect.Compare); !slices.Equal(suspects, s.suspicion.Suspects) {
-		s.suspicion = Suspicion{slot, suspects}
-		d.Emit(s.suspicion)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/notices"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -77,7 +78,7 @@ func TestASuspectBuilderMayBidOnlyOnItsOwnBlock(t *testing.T) {
 		gossip()
 		for _, b := range []*bench{voter, follower} {
 			require.Equal(t, unproved, b.WhyNotBid(beside, rank.Builder))
-			require.Equal(t, unproved, emitted[Suspicion](b)[0].Bars(beside, rank.Builder))
+			require.Len(t, emitted[notices.Heard](b), 1)
 			require.Nil(t, b.WhyNotBid(beside, auction.PublicKey{1}))
 			require.Nil(t, b.WhyNotBid(auction.Key{Slot: beside.Slot, Parent: rank.BlockHash}, rank.Builder))
 			require.Nil(t, b.WhyNotBid(auction.Key{Slot: beside.Slot + 1, Parent: beside.Parent}, rank.Builder))
@@ -86,7 +87,7 @@ func TestASuspectBuilderMayBidOnlyOnItsOwnBlock(t *testing.T) {
 		gossip()
 		for _, b := range []*bench{voter, follower} {
 			require.Nil(t, b.WhyNotBid(beside, rank.Builder))
-			require.Nil(t, emitted[Suspicion](b)[1].Bars(beside, rank.Builder))
+			require.Len(t, emitted[notices.Heard](b), 2)
 		}
 	}
 }

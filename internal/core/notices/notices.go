@@ -1,7 +1,7 @@
 // Package notices carries what a header depends on besides bids and the chain: the
-// decisions about builders, and what proposers have asked for their slots.
+// decisions about builders, the suspects of the slot before, and what proposers have asked for their slots.
 //
-// A notice is a record of one of those tables, and is opaque here. Notices merge by union, and a reply to
+// A notice is a record of one of those, and is opaque here. Notices merge by union, and a reply to
 // a pull has all that the asker lacks. So a relay that is fresh as of an instant has every record that a
 // quorum had stored by then. One that reached only a minority spreads in the same way, and stops nothing.
 package notices
@@ -9,6 +9,7 @@ package notices
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -68,6 +69,7 @@ type Board struct {
 	// posted is in order of arrival, and digest is the sum of its hashes.
 	posted []posting
 	has    map[auction.Hash]bool
+	bySlot map[auction.Slot][]Notice
 	digest uint64
 	end    Place
 	oldest auction.Slot
@@ -86,7 +88,7 @@ func (p *posting) term() uint64 { return binary.BigEndian.Uint64(p.hash[:]) }
 
 // NewBoard returns an empty board. The id must differ from one start to the next.
 func NewBoard(id uint32) *Board {
-	return &Board{has: map[auction.Hash]bool{}, end: Place{Board: id}, read: map[roster.RelayID]Place{}, completeAt: freshness.Never}
+	return &Board{has: map[auction.Hash]bool{}, bySlot: map[auction.Slot][]Notice{}, end: Place{Board: id}, read: map[roster.RelayID]Place{}, completeAt: freshness.Never}
 }
 
 // Post adds a notice that this relay already obeys. A voter must do that before it confirms the record's write.
@@ -98,8 +100,14 @@ func (b *Board) Post(n Notice) (news bool) {
 	b.posted, b.has[p.hash] = append(b.posted, p), true
 	b.digest += p.term()
 	b.end.Next++
+	if n.Slot != 0 {
+		b.bySlot[n.Slot] = append(b.bySlot[n.Slot], n)
+	}
 	return true
 }
+
+// For returns a slot's notices, which must not be changed.
+func (b *Board) For(slot auction.Slot) []Notice { return b.bySlot[slot] }
 
 func (b *Board) isOver(n Notice) bool { return n.Slot != 0 && n.Slot < b.oldest }
 
@@ -158,6 +166,7 @@ func (b *Board) Oldest() auction.Slot { return b.oldest }
 func (b *Board) Forget(oldest auction.Slot) {
 	b.oldest = max(b.oldest, oldest)
 	b.drop(b.isOver)
+	maps.DeleteFunc(b.bySlot, func(slot auction.Slot, _ []Notice) bool { return slot < b.oldest })
 }
 
 // Sweep drops the notices that have become obsolete.

@@ -88,7 +88,7 @@ func (r *relay) covers(rank *auction.Rank) bool {
 func (p *process) barred(b *auction.Bid) bool {
 	standing := p.book.Standing(b.Rank.Builder)
 	standing.Blocked = p.world.replacements.barred[b.Rank.Builder]
-	return delivery.WhyNotSell(b, standing, p.world.replacements.suspicions[suspecting{p, b.Key.Slot - 1}]) != nil
+	return delivery.WhyNotSell(b, standing, p.world.replacements.suspicions[suspecting{p, b.Key.Slot - 1}], nil) != nil
 }
 
 func (p *process) lodged(rank *auction.Rank) trust.Lodging {
@@ -187,6 +187,11 @@ func (p *process) inquire(q collateral.Inquiry) {
 	w := p.world
 	e := collateral.Evidence{Paid: func(*auction.Bid) bool { return false }, AwaitsVerdict: p.book.AwaitsVerdict}
 	e.Valid, e.Staged = p.copiesOf(q.Slot, q.Rank.BlockHash)
+	e.Lost = func(b *auction.Bid) bool {
+		return slices.ContainsFunc(w.ledger.recorded, func(sold *bid) bool {
+			return turnOf(sold.Key) == turnOf(b.Key) && sold.Rank.BlockHash != b.Rank.BlockHash
+		})
+	}
 	e.Simulate = func(b *auction.Bid, _ auction.Hash) *auction.Refusal {
 		w.count("collateral: a sold block is run again")
 		return w.ledger.find(b).flaw

@@ -227,7 +227,9 @@ func (p *process) perform(effect host.Effect) {
 		p.checkSent(e.Message)
 		p.send(e)
 	case notices.Heard:
-		p.obeys[string(e.Record)] = true
+		if p.obeys[string(e.Record)] = true; delivery.IsFinding(notices.Notice(e)) {
+			p.suspect(delivery.SuspicionOn(p.board, e.Slot-1))
+		}
 	case peers.Hops:
 		p.hops = nextHops{e, p.world.now}
 	case host.SendPayload:
@@ -253,8 +255,6 @@ func (p *process) perform(effect host.Effect) {
 		p.takeLien(e)
 	case collateral.Discharge:
 		p.discharge(e)
-	case delivery.Suspicion:
-		p.suspect(e)
 	case collateral.Inquiry:
 		p.world.after(100*ms, func() { p.run(func() { p.inquire(e) }) })
 	case collateral.Import:

@@ -169,3 +169,23 @@ func TestNoSimulatorsWordMakesADebtOfAnImportedBlockThatPays(t *testing.T) {
 		require.Empty(t, s.relays[4].book.Debts(builderKey(secured)))
 	})
 }
+
+func TestNothingIsOwedForALoserThatOnlyACutOffVoterWasSent(t *testing.T) {
+	tellOfThree(t, func(s story) {
+		key, at, away := s.open(1), s.relays[0], s.relays[4]
+		winner := s.save(key, 1, at.Region)
+		b := s.pledge(key, 100, reverts, at)
+		s.runFor(staleLimit)
+		loser := s.signServed(b, away)
+		s.runUntil(s.slotStart(1))
+		s.partition(only(away), 2*time.Second)
+		s.deliver(loser, away, false)
+		s.delivers(at, winner, deliveryLimit)
+		s.stop(away, crash, ms)
+		s.runFor(2 * time.Second)
+		s.spreadLiens()
+		require.True(t, at.book.Debts(b.Rank.Builder)[0].Proved)
+		s.runFor(3 * time.Second)
+		require.Empty(t, at.book.Debts(b.Rank.Builder))
+	})
+}

@@ -89,3 +89,30 @@ func TestOneNodesImportOutweighsAQuorumOfBrokenOnes(t *testing.T) {
 		require.Zero(t, s.counts["checked: blame"])
 	})
 }
+
+func TestASuspectOfARostersLastSlotCannotBidInTheNextRostersFirst(t *testing.T) {
+	tellOfThree(t, func(s story) {
+		next := s.prepareChange()
+		s.installAt(next, 0, 2)
+		for slot := range auction.Slot(2) {
+			s.open(slot + 1)
+			s.passSlots(1)
+		}
+		s.runUntil(s.slotStart(3) - 2*time.Second)
+		signed := s.sign(s.store(s.open(3), 5, 1, s.relays[0]))
+		signed.importedBy = only()
+		s.runUntil(s.slotStart(3))
+		s.deliver(signed, s.relays[0], true)
+		s.runFor(2 * time.Second)
+		require.EqualValues(t, 4, s.latestRoster().From)
+		key := s.open(4)
+		s.runFor(staleLimit)
+		for _, r := range s.named(next.Members.AllVoters()) {
+			again := s.newBid(key, 9, signed.bid.builder)
+			s.offer(again, r)
+			s.runWhile(func() bool { return !again.acked() && again.refusal == nil })
+			require.NotNil(t, again.refusal, r)
+			require.Equal(t, auction.BuilderNotAllowed, again.refusal.Code)
+		}
+	})
+}

@@ -91,6 +91,7 @@ func Open(c Config) (l *List, err error) {
 		return nil, err
 	}
 	readAll.Handle(c.Peers, l.answer)
+	obeysMarks.Handle(c.Peers, func(context.Context, roster.RelayID, struct{}) (struct{}, error) { return struct{}{}, nil })
 	return l, nil
 }
 

@@ -1,6 +1,7 @@
 package builders
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,7 +9,10 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
+	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
 )
 
 func soldIn(slot auction.Slot) auction.Pledge {
@@ -70,5 +74,17 @@ func TestNoMarkEndsALienThatItsMakerHadMissed(t *testing.T) {
 			require.True(t, r.AwaitsVerdict(owed))
 			require.Equal(t, 600+3, r.table.Count())
 		}
+	})
+}
+
+func TestNoMarkIsMadeWhileARelayOfTheLastReleaseRuns(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := start(t)
+		obeysMarks.Handle(n.Ports[replicatedtest.Follower], func(context.Context, roster.RelayID, struct{}) (struct{}, error) {
+			return struct{}{}, &rpc.RemoteError{Message: "unknown method"}
+		})
+		n.age(t, 1100)
+		n.settleLiens(t, 1100)
+		require.Equal(t, 1101, n.relays[0].table.Count())
 	})
 }

@@ -1,0 +1,9 @@
+# M16: a replaceable bid that could not pay kept its lead
+
+A model found this by reading the code.
+
+- **Showed:** On running relays, a replaceable bid was stored on another branch's preferences. Once the chain's own came, every header was refused. A stake that stops does the same.
+- **Cause:** Headers were refused for those two reasons, but voters did not cut for them.
+- **Fix:** Each relay judges its replaceable Gloas winners every 50 ms, and gives what it finds to `delivery.WhyNotSell`. A stop counts only once a quorum has been asked whether it has ended. P7 names both reasons.
+- **Test:** `TestAReplaceableBidOnAnotherBranchsPreferencesIsWithdrawn`, on running relays. No test stops the stake during an auction, and the simulator runs neither reason.
+- **Cost:** A voter goes by its own nodes' duties. If they are another branch's, on which the same proposer prefers otherwise, it cuts a good bid.
