@@ -75,7 +75,7 @@ func New(h *host.Host, w *window.Window, node Node) *Keeper {
 // Takes reports whether this relay may pledge a bid, or hold one that is pledged, and if so notes that it has.
 func (k *Keeper) Takes(bid *auction.Bid) bool {
 	unsynced := func(l *lien) bool { return l.Rank.Builder == bid.Rank.Builder && l.stage <= syncing }
-	return k.node.Covers(&bid.Rank) && !slices.ContainsFunc(k.liens, unsynced) && k.mayBack(bid.Key.Slot) && !k.pledgedToAnother(bid) && k.take(bid)
+	return k.node.Covers(&bid.Rank) && !slices.ContainsFunc(k.liens, unsynced) && k.mayBack(bid.Key.Slot) && !k.backsLater(bid.Pledge()) && !k.pledgedToAnother(bid) && k.take(bid)
 }
 
 // Stages does the same for a staged copy, which needs a lien too if nobody is left who knows that it was no pledge.
@@ -135,6 +135,10 @@ func (k *Keeper) pledgedToAnother(bid *auction.Bid) bool {
 		same := a == own || a.IsOpen() && own.IsOpen() && a.Opening.Proposer == own.Opening.Proposer
 		return !same && hasPledge(a, bid.Rank.Builder)
 	})
+}
+
+func (k *Keeper) backsLater(p auction.Pledge) bool {
+	return slices.ContainsFunc(k.window.Auctions(), func(a *window.Auction) bool { return a.Key.Slot > p.Slot && hasPledge(a, p.Rank.Builder) })
 }
 
 func hasPledge(a *window.Auction, builder auction.PublicKey) bool {

@@ -7,7 +7,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
 // maxHeld claims wait for one lien. Their senders ask again.
@@ -73,11 +72,10 @@ func (k *Keeper) lienFor(pledge auction.Pledge, claim *message.Claim) *lien {
 		return k.liens[at]
 	}
 	l := &lien{Pledge: pledge, claim: claim}
-	later := func(a *window.Auction) bool { return a.Key.Slot > pledge.Slot && hasPledge(a, pledge.Rank.Builder) }
 	switch {
 	case k.isNeedless(l):
 		k.discharge(l)
-	case pledge.Slot < k.window.Oldest() || k.isOver(pledge.Slot) || slices.ContainsFunc(k.window.Auctions(), later):
+	case pledge.Slot < k.window.Oldest() || k.isOver(pledge.Slot) || k.backsLater(pledge):
 		return nil
 	}
 	k.liens = append(k.liens, l)

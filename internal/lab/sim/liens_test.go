@@ -234,3 +234,25 @@ func TestAnAnswerToAnotherClaimIsNoVoteForAPledgedBlock(t *testing.T) {
 		s.spendAgain(4, s.relays[4])
 	})
 }
+
+// No voter could take a lien for it, so its header would be served and its payload refused.
+func TestASlotThatIsSoldAgainTakesNoPledgeOnceTheNextHasOne(t *testing.T) {
+	tellOfThree(t, func(s story) {
+		key, at := s.open(1), s.relays[0]
+		first := s.save(key, 1, at.Region)
+		s.runUntil(s.slotStart(1))
+		s.deliver(s.signServed(first, at), at, false)
+		s.runFor(250 * ms)
+		s.pledge(s.open(2), 100, hangs, at)
+		for proposerOf(key) == proposerOf(first.Key) {
+			key = s.newKey(1)
+		}
+		s.reorg(key)
+		s.runFor(100 * ms)
+		b := s.pledge(key, 100, hangs, at)
+		s.runFor(150 * ms)
+		a := s.header(at, key)
+		require.Nil(t, a.Refusal)
+		require.NotSame(t, b, s.ledger.find(a.Bid))
+	})
+}

@@ -21,7 +21,7 @@ var collateralMutants = []mutant{
 	{"lowered collateral answers for its pledges", Secured, "trust/collateral.go", "b.mostLodged[rank.Builder]", "b.Standing(rank.Builder).Collateral"},
 	{"a holder with a lien takes no pledge", Secured, "node/node.go", "bid.Pledged && !n.collateral.Takes(bid)", "false"},
 	{"collateral backs one proposer", Secured, "collateral/collateral.go", " && !k.pledgedToAnother(bid)", ""},
-	{"no lien follows a later pledge", Secured, "collateral/liens.go", "k.isOver(pledge.Slot) || slices.ContainsFunc(k.window.Auctions(), later)", "later == nil"},
+	{"no lien follows a later pledge", Secured, "collateral/liens.go", "k.isOver(pledge.Slot) || k.backsLater(pledge)", "false"},
 	{"a lien ends when its block loses the slot", Blameless, "collateral/settle.go", " || k.hasLost(l)", ""},
 	{"a voter asks what a rival block sold", Blameless, "collateral/settle.go", "k.askWhoWon(l)", ""},
 	{"a rival with the same payload ends no lien", Secured, "collateral/settle.go", " && sale.BlockHash != l.Rank.BlockHash", ""},
