@@ -8,7 +8,8 @@ second. One relay once logged a missing envelope that others delivered.
 **Cause.** Grandine holds blocks that it has not broadcast, so its holding one proves nothing. Lost packets can defeat any fixed number of tries. The missing envelope was
 never explained.
 
-**Fix.** None is possible for the first two.
+**Fix.** Before Gloas a relay serves no header while every working node, its own and the voters', is Grandine. Voters say so with an ability, `Unvouching`, which relays of v0.6.0 neither set nor read.
+A node with `unsafe_publishing` does not count as Grandine, since a test chain may have no other. Once a header is signed, no fix is possible for the first two.
 
 - Grandine: take two runs in which relay a gives a block to a Grandine node that relay b also uses, and dies before it tells anyone the answer. In the first the node broadcasts the block. In the second it has seen a rival, so it imports the block
   and withholds it. In both, b finds the block there, executed, and may get 202 for a duplicate. P4 demands the payload in the first, and P6 forbids it in the second. Only votes part them, and those come at 4 s.
@@ -23,8 +24,9 @@ It still excuses a change amid faults, because it counts quorums under one roste
 most 720 ms. An envelope that a tester once saw 2.6 s late did not recur in 80 slots of faults on running relays.
 
 **Tests.** `TestABlockWhosePublisherDiesIsDeliveredThoughNoNodeVouchesForIt` and `TestAPayloadArrivesInASecondThoughMostPacketsAreLost` are expected to fail.
-`TestARegionDeliversInASecondThroughItsOnlyLink` and `TestFixedSeeds` pass.
+`TestNoHeaderIsServedWhileNoNodeCouldVouchForItsBlock` fails without the fix. `TestAPayloadArrivesInASecondInEveryRegionThoughOnePacketInAHundredIsLost`, `TestARegionDeliversInASecondThroughItsOnlyLink` and `TestFixedSeeds` pass.
 
 **Failed attempts.** Taking a block's votes as proof was judged on paper. They come at 4 s, when a payload is of no more use to the proposer.
 
-**Cost.** None.
+**Cost.** A network with only Grandine nodes sells nothing before Gloas. So two fault tests now have one relay with another client, whose node cannot help them:
+`TestOnlyAPublishedBlockIsRevealedAndNoneIsCalledRejected`, and the case `grandine-forgotten`.

@@ -98,6 +98,7 @@ type follower struct {
 func (f *follower) update(change func()) {
 	f.mu.Lock()
 	f.feed.SetClock(f.network.SlotAt(time.Now()))
+	f.feed.Unvouching = f.feed.node.neverVouches()
 	change()
 	f.mu.Unlock()
 	f.changed.Raise()

@@ -81,6 +81,9 @@ func (n *node) provesPublic(held header) bool {
 	return held.canonical && !held.optimistic && !n.peerless.Load() && !n.mayBe("grandine") && !n.calledEquivocation(held.root)
 }
 
+// neverVouches is false of a test chain's node, which may be its only one.
+func (n *node) neverVouches() bool { return !n.unsafe && n.mayBe("grandine") }
+
 func (n *node) calledEquivocation(root auction.Hash) bool {
 	withheld := n.withheld.Load()
 	return withheld != nil && *withheld == root

@@ -16,6 +16,8 @@ type FeedView struct {
 	Connected bool
 	// Ailing is set if those that are connected have since frozen, begun to sync, or lost their execution clients.
 	Ailing bool
+	// Unvouching is set if none of those that work could show that another relay's block is public.
+	Unvouching bool
 	// Missed is the last slot of which events may have come while nobody listened.
 	Missed Slot
 	// Openings has, for each slot and parent, at most one that is not abandoned.

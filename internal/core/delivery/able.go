@@ -10,6 +10,7 @@ import (
 
 var (
 	noPublisher = auction.Refuse(auction.Unavailable, "neither this relay nor any voter has a working beacon node, so no block could be published")
+	noVoucher = auction.Refuse(auction.Unavailable, "only Grandine beacon nodes work, and none could show that a block is public if its relay died: run another client too")
 	fewSigners  = auction.Refuse(auction.Unavailable, "no quorum of voters has both the builder's key and a working beacon node, so an envelope might not follow")
 	fewVotes    = auction.Refuse(auction.Unavailable, "too few voters can write to their disks, so a signed block could not claim its slot")
 )
@@ -22,6 +23,7 @@ func (d *Deliverer) WhyNotDeliver(slot auction.Slot) *auction.Refusal {
 	}
 	stuck := able(message.StuckIn(slot))
 	votes := func(id roster.RelayID) bool { return d.Peers.Able(id, message.Answers, d.Now) && !stuck(id) }
+	vouches := func(id roster.RelayID) bool { return able(message.Publishes)(id) && !able(message.Unvouching)(id) }
 	switch {
 	case slices.ContainsFunc(d.Roster.AllVoters(), stuck) && !d.Roster.IsQuorum(votes):
 		return fewVotes
@@ -29,6 +31,8 @@ func (d *Deliverer) WhyNotDeliver(slot auction.Slot) *auction.Refusal {
 		return fewSigners
 	case !d.node.FeedConnected() && !slices.ContainsFunc(d.Roster.AllVoters(), able(message.Publishes)):
 		return noPublisher
+	case !d.hasEnvelope(slot) && !d.node.FeedVouches() && !slices.ContainsFunc(d.Roster.AllVoters(), vouches):
+		return noVoucher
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 type nodeless struct{ soundNode }
 
+func (nodeless) FeedVouches() bool   { return false }
 func (nodeless) FeedConnected() bool { return false }
 
 // hears tells the bench what the voters of each region can do.
@@ -24,6 +25,7 @@ func (b *bench) hears(regions ...message.Abilities) {
 
 func TestNoHeaderIsSignedThatCannotBeDelivered(t *testing.T) {
 	const keyless, down, sound = message.Publishes, message.SignsEnvelopes, message.Publishes | message.SignsEnvelopes
+	const grandine = sound | message.Unvouching
 	for _, c := range []struct {
 		regions       []message.Abilities
 		before, gloas bool
@@ -31,6 +33,8 @@ func TestNoHeaderIsSignedThatCannotBeDelivered(t *testing.T) {
 		{[]message.Abilities{sound, sound, down}, true, true},
 		{[]message.Abilities{sound, keyless, keyless}, true, false},
 		{[]message.Abilities{sound, keyless, down}, true, false},
+		{[]message.Abilities{grandine, grandine, sound}, true, true},
+		{[]message.Abilities{grandine, grandine, down}, false, true},
 		{[]message.Abilities{down, down, down}, false, false},
 	} {
 		for b, signs := range map[*bench]bool{newBench(): c.before, newGloasBench(0): c.gloas} {

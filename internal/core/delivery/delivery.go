@@ -33,6 +33,8 @@ type Node interface {
 	Fenced(auction.Slot) bool
 	// FeedConnected reports whether one of this relay's beacon nodes is up.
 	FeedConnected() bool
+	// FeedVouches reports whether such a node could show that another relay's block is public.
+	FeedVouches() bool
 }
 
 // Deliverer is one relay's part in delivery: for its own clients, and as its peers' voter, holder and publisher.

@@ -33,6 +33,7 @@ func (soundNode) Vouches(auction.Slot) bool   { return true }
 func (soundNode) Witnessed(auction.Slot) bool { return true }
 func (soundNode) Inherited(auction.Slot) bool { return false }
 func (soundNode) Fenced(auction.Slot) bool    { return false }
+func (soundNode) FeedVouches() bool           { return true }
 func (soundNode) FeedConnected() bool         { return true }
 
 // bench is one follower as its slot starts. The test plays every other relay.

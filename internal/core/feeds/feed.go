@@ -62,6 +62,8 @@ type Feed struct {
 	Hung bool
 	// Ailing is set while it could validate no block. What it says of the chain still counts.
 	Ailing bool
+	// Unvouching is set if it holds blocks that it has not broadcast.
+	Unvouching bool
 
 	// horizon is the furthest slot that this relay's clock allows to be on sale.
 	horizon auction.Slot

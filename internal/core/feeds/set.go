@@ -91,6 +91,7 @@ func (s *Set) View() auction.FeedView {
 	best := feeds[0]
 	view := auction.FeedView{Connected: best.Connected, Missed: best.joined}
 	view.Ailing = best.Connected && !slices.ContainsFunc(feeds, func(f *Feed) bool { return f.Connected && !f.Ailing })
+	view.Unvouching = view.Publishes() && !slices.ContainsFunc(feeds, func(f *Feed) bool { return f.Connected && !f.Ailing && !f.Unvouching })
 	if best.stream == 0 {
 		view.Missed = math.MaxUint64
 	}

@@ -121,6 +121,8 @@ const (
 	Full
 	stuckInEven
 	stuckInOdd
+	// Unvouching qualifies Publishes: none of the voter's nodes could show that another relay's block is public.
+	Unvouching
 )
 
 // StuckIn is no job either. The voter cannot write a slot to its disk, and so grants no claim in it.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
 // forDelivery implements delivery.Node.
@@ -12,4 +13,5 @@ func (v forDelivery) Vouches(slot auction.Slot) bool   { return v.n.recovery.Flo
 func (v forDelivery) Witnessed(slot auction.Slot) bool { return v.n.witnessed(slot) }
 func (v forDelivery) Inherited(slot auction.Slot) bool { return v.n.handover.Earlier(slot) }
 func (v forDelivery) Fenced(slot auction.Slot) bool    { return v.n.handover.Fenced(slot) }
-func (v forDelivery) FeedConnected() bool              { return v.n.feedConnected }
+func (v forDelivery) FeedConnected() bool              { return v.n.feed&message.Publishes != 0 }
+func (v forDelivery) FeedVouches() bool                { return v.n.feed == message.Publishes }

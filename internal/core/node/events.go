@@ -41,7 +41,7 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	case Received:
 		n.unwrap(e.From, e.Message, e.Payload)
 	case Observed:
-		n.feedConnected = e.View.Publishes()
+		n.feed = abilitiesOf(e.View)
 		n.gossip.Observe(e.View)
 		n.outdateCheckpoint()
 

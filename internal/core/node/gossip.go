@@ -14,17 +14,24 @@ type gossiped struct{ *Node }
 func (n gossiped) VouchesFrom() auction.Slot { return n.recovery.Floor() }
 
 func (n gossiped) Abilities() message.Abilities {
-	abilities := message.Answers | n.Peers.Prompt(n.Now)
+	abilities := message.Answers | n.Peers.Prompt(n.Now) | n.feed
 	if n.writable {
 		abilities |= message.Holds
-	}
-	if n.feedConnected {
-		abilities |= message.Publishes
 	}
 	if has := n.config.HasBuilderKey; has == nil || has() {
 		abilities |= message.SignsEnvelopes
 	}
 	return abilities | n.recovery.Stuck()
+}
+
+func abilitiesOf(view auction.FeedView) (abilities message.Abilities) {
+	if view.Publishes() {
+		abilities |= message.Publishes
+	}
+	if view.Unvouching {
+		abilities |= message.Unvouching
+	}
+	return abilities
 }
 
 func (n gossiped) Describe(to roster.RelayID, pull *message.Pull, state *message.State) {

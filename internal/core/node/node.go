@@ -96,7 +96,9 @@ type Node struct {
 	recovery    *recovery.Recovery
 	handover    *handover.Handover
 	// Whether the disk takes payloads and a beacon node takes blocks.
-	writable, feedConnected bool
+	writable bool
+	// feed is what the relay's beacon nodes can do.
+	feed message.Abilities
 }
 
 // New starts a node. It needs a Tick at once.

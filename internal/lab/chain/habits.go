@@ -1,9 +1,9 @@
 package chain
 
 import (
-	"cmp"
 	"errors"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -84,7 +84,15 @@ var clients = map[string]habits{
 var usualMix = []string{"lighthouse", "prysm", "teku", "grandine", "lodestar"}
 
 func (s *Server) habits() habits {
-	return clients[cmp.Or(s.plan.script.Client, usualMix[s.options.Place%len(usualMix)])]
+	mix := s.plan.script.mix()
+	return clients[mix[s.options.Place%len(mix)]]
+}
+
+func (s Script) mix() []string {
+	if s.Client == "" {
+		return usualMix
+	}
+	return strings.Split(s.Client, "+")
 }
 
 // executionTime is how long a hasty node's engine takes.

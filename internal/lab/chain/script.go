@@ -61,7 +61,7 @@ type Script struct {
 	MissRate float64 `toml:"miss_rate"`
 	// FeedLag delays everything that a region's beacon node says.
 	FeedLag map[string]tomlfile.Duration `toml:"feed_lag"`
-	// Client gives every node one client's habits. By default the regions have a mix.
+	// Client gives every node one client's habits, or the regions several in turn if they are joined by +. By default the regions have a mix.
 	Client string `toml:"client"`
 	// StoreTime is how long after announcing a Gloas block a node answers 404 for it.
 	StoreTime tomlfile.Duration `toml:"store_time"`
@@ -177,7 +177,9 @@ func (s Script) Validate() error {
 	require(s.HezeEpoch == 0 || (fork == eth.Gloas || s.GloasEpoch > 0) && s.HezeEpoch >= s.GloasEpoch,
 		`heze_epoch needs fork = "gloas" or a gloas_epoch, and must not come before that`)
 	require(s.StakeETH == 0 || s.StakeETH > 0 && s.StakeETH <= 1e6 && s.HasGloas(), "stake_eth must be from 0 to 1000000, and needs a chain with Gloas")
-	require(s.Client == "" || clients[s.Client].version != "", "client must be one of %q, not %q", slices.Sorted(maps.Keys(clients)), s.Client)
+	for _, client := range s.mix() {
+		require(clients[client].version != "", "client must be one of %q, not %q", slices.Sorted(maps.Keys(clients)), client)
+	}
 	require(s.ExecutedGas == 0 || s.ExecutedGas >= 1e6 && s.ExecutedGas <= 500e6, "executed_gas must be from 1 to 500 million")
 	require(s.ExecutedGas == 0 || s.canBeExecuted(), `executed_gas needs fork = "gloas" throughout, stake_eth, reorg_rate = 0.0, and no event but missed_slot, lag or stall`)
 	require(s.Validators >= 2, "validators must be at least 2, not %d", s.Validators)

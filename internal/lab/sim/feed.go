@@ -18,6 +18,8 @@ type feed struct {
 	// One whose stream is broken goes on unheard, and one that is blockless denies having any block.
 	lagging, stalled, broken, blockless trouble
 	held                                []news
+	// unvouching is set if its holding a block proves nothing.
+	unvouching bool
 	// rejects is the share of valid blocks that it rejects while it lags.
 	rejects float64
 	// busyUntil keeps the news in order.
@@ -221,6 +223,7 @@ func (p *process) readBody(key auction.Key) {
 // observe gives the node the feed's view if it has changed, and starts the look-ups that it needs.
 func (p *process) observe() {
 	f := &p.following
+	f.feed.Unvouching = p.feed.unvouching
 	if view := f.set.View(); !reflect.DeepEqual(view, f.last) {
 		f.last = view
 		p.step(node.Observed{View: view})

@@ -2,11 +2,47 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
+
+func TestNoHeaderIsServedWhileNoNodeCouldVouchForItsBlock(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		s.runUntil(2 * time.Second)
+		key, asked, other := s.open(1), s.follower(tokyo), s.voters(usEast)[0]
+		s.runFor(time.Second)
+		s.save(key, 1, usEast)
+		for _, mixed := range []bool{false, true} {
+			for _, r := range s.relays {
+				r.feed.unvouching = !mixed || r != other
+				r.process.observe()
+			}
+			s.runFor(time.Second)
+			require.Equal(t, mixed, s.header(asked, key).Refusal == nil)
+		}
+	})
+}
+
+func TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver(t *testing.T) {
+	var breach error
+	tell(t, func(s story) {
+		signed := s.blockToSend()
+		s.publishAndDie(signed)
+		for _, r := range s.relays {
+			s.stallFeed(r, 3*s.slotDuration)
+		}
+		if s.runFor(5 * s.slotDuration); !slices.Contains(s.ledger.recorded, signed.bid) {
+			breach = errors.New("the block is public, and has no delivered row")
+		}
+	})
+	knownbug.Expect(t, "X11", breach)
+}
 
 func TestABlockWhosePublisherDiesIsDeliveredThoughNoNodeVouchesForIt(t *testing.T) {
 	var breach error
@@ -33,4 +69,17 @@ func TestAPayloadArrivesInASecondThoughMostPacketsAreLost(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "D13", breach)
+}
+
+func TestAPayloadArrivesInASecondInEveryRegionThoughOnePacketInAHundredIsLost(t *testing.T) {
+	for region := range roster.Region(5) {
+		tell(t, func(s story) {
+			signed := s.blockToSend()
+			s.storm(weather{loss: 0.01}, time.Hour)
+			d := s.deliver(signed, s.follower(region), true)
+			s.runFor(deliveryLimit)
+			require.NotNil(t, d.answer)
+			require.Nil(t, d.answer.Refusal)
+		})
+	}
 }
