@@ -24,7 +24,8 @@ func TestNoHeaderIsServedWhileNoNodeCouldVouchForItsBlock(t *testing.T) {
 				r.process.observe()
 			}
 			s.runFor(time.Second)
-			require.Equal(t, mixed, s.header(asked, key).Refusal == nil)
+			refusal := s.headerToSign(asked, key).Refusal
+			require.Equal(t, mixed, refusal == nil, refusal)
 		}
 	})
 }
