@@ -27,6 +27,8 @@ func TestNoHeaderIsServedWhileNoNodeCouldVouchForItsBlock(t *testing.T) {
 			refusal := s.headerToSign(asked, key).Refusal
 			require.Equal(t, mixed, refusal == nil, refusal)
 		}
+		require.Len(t, s.violations, 1, "the check of service has no excuse for that refusal")
+		s.violations = nil
 	})
 }
 
