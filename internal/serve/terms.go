@@ -39,7 +39,8 @@ func (a *API) setTerms(_ http.ResponseWriter, r *http.Request) error {
 // termsWithRegistrations returns what sets the terms that came with a batch, if any did. That may outlive the request.
 func (a *API) termsWithRegistrations(r *http.Request, batch []eth.Registration) func(context.Context) error {
 	request, asked, err := termsIn(r.Header, r.URL.RawQuery)
-	request.Periodic, request.AnsweredBy = true, time.Now().Add(registerPatience)
+	waiting, answeredBy := r.Context(), time.Now().Add(registerPatience)
+	request.Periodic, request.SenderGone = true, func() bool { return waiting.Err() != nil || !time.Now().Before(answeredBy) }
 	return func(ctx context.Context) error {
 		if !asked || err != nil {
 			return err

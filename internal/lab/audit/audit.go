@@ -114,7 +114,7 @@ func Judge(h *history.History) (*Verdict, error) {
 		a.acknowledgements, a.readBacks, a.outbids, a.pastSlots, a.blame, a.tops,
 		a.freshness, a.cutOff, a.parents, a.reorgs, a.falseReorgs,
 		a.exactPayloads, a.timelyPayloads, a.envelopes, a.agreement, a.headerLatency,
-		a.secrecy, a.lateBlocks, a.oneBlock, a.stake, a.offers, a.replacements, a.withdrawals, a.badAnswers, a.service,
+		a.secrecy, a.lateBlocks, a.oneBlock, a.stake, a.offers, a.replacements, a.terms, a.withdrawals, a.badAnswers, a.service,
 	} {
 		check()
 	}

@@ -36,7 +36,7 @@ func termsKept(x *evidence.Index, c *Check) {
 		explained := false
 		for _, terms := range inForce(x, asked, func(t *history.Terms) *history.Call { return &t.Call }, from, until) {
 			for _, list := range inForce(x, x.AddressLists, func(l *history.AddressList) *history.Call { return &l.Call }, from, until) {
-				if bid := contradiction(x, a, entered, terms, list); bid == nil {
+				if bid := contradiction(x, a, served, terms, list); bid == nil {
 					explained = true
 				} else {
 					against = append(against, terms, list, bid)
@@ -72,7 +72,7 @@ func shownBids(x *evidence.Index) map[*history.Bid]bool {
 }
 
 // contradiction returns a bid that cannot have fared as it did under some terms and a list, or nil.
-func contradiction(x *evidence.Index, a *evidence.Auction, entered func(*history.Bid) bool, terms *history.Terms, list *history.AddressList) *history.Bid {
+func contradiction(x *evidence.Index, a *evidence.Auction, served map[*history.Bid]bool, terms *history.Terms, list *history.AddressList) *history.Bid {
 	due := func(bid *history.Bid) history.Outcome {
 		switch {
 		case len(terms.Trusted) > 0 && !slices.Contains(terms.Trusted, bid.Builder):
@@ -87,7 +87,10 @@ func contradiction(x *evidence.Index, a *evidence.Auction, entered func(*history
 	for _, bid := range a.Bids {
 		best := bar.At(bid.Answered.Add(x.Skew))
 		beaten := best != nil && best.Compare(&bid.Rank) > 0
-		if entered(bid) && due(bid) != history.OK || bid.Unwanted() && due(bid) != bid.Outcome || bid.Outcome == history.Outbid && !beaten {
+		if served[bid] && terms.SimulatedOnly && bid.SecuredInvalid() {
+			return bid
+		}
+		if (evidence.Stored(bid) || served[bid]) && due(bid) != history.OK || bid.Unwanted() && due(bid) != bid.Outcome || bid.Outcome == history.Outbid && !beaten {
 			return bid
 		}
 	}

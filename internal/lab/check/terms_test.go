@@ -26,6 +26,8 @@ func TestOneSetOfTermsMustExplainAnAuction(t *testing.T) {
 		return b
 	}
 	untrusted, listed := rivals(history.UntrustedBuilder, 9), rivals(history.ListedAddress, 9)
+	wary, pledged := history.Terms{Call: filtering.Call, Auctions: filtering.Auctions, SimulatedOnly: true}, rivals("simulation_failed", 9)
+	pledged.Secured, pledged.Invalid = true, history.InvalidBlock
 	for name, c := range map[string]struct {
 		records    []history.Record
 		violations int
@@ -41,6 +43,8 @@ func TestOneSetOfTermsMustExplainAnAuction(t *testing.T) {
 		"in force at only some relays": {[]history.Record{trusting(racing, ok, usual), untrusted, rivals(ok, 8)}, 1},
 		"served with no answer":        {[]history.Record{trusting(binding, ok, usual), rivals(history.NoAnswer, 9), probe("a", -4000, ok, 9)}, 1},
 		"raised the bar":               {[]history.Record{trusting(binding, ok, usual), rivals(history.NoAnswer, 9), bid("a", -4000, history.Outbid, 8)}, 1},
+		"kept from a pledge":           {[]history.Record{wary, pledged}, 0},
+		"served a pledge":              {[]history.Record{wary, pledged, probe("a", -4990, ok, 9)}, 1},
 		"filtered":                     {[]history.Record{filtering, listing(binding, rival), listed}, 0},
 		"not filtered":                 {[]history.Record{filtering, listing(binding, usual)}, 1},
 		"filtered by an old list":      {[]history.Record{filtering, listing(early, rival), listing(binding, 3), listed}, 1},

@@ -13,9 +13,10 @@ func (b *Bid) Unwanted() bool { return b.Outcome == UntrustedBuilder || b.Outcom
 type Terms struct {
 	Call
 	// Auctions are all those of the run that the validator proposes.
-	Auctions []Key       `json:"auctions"`
-	Trusted  []PublicKey `json:"trusted,omitempty"`
-	Filtered bool        `json:"filtered,omitempty"`
+	Auctions      []Key       `json:"auctions"`
+	Trusted       []PublicKey `json:"trusted,omitempty"`
+	Filtered      bool        `json:"filtered,omitempty"`
+	SimulatedOnly bool        `json:"simulated_only,omitempty"`
 }
 
 // AddressList is one attempt by an operator to replace the list. Record each retry.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -41,8 +42,8 @@ type Request struct {
 	Terms      eth.Terms
 	// Periodic is set if the sender repeats it each epoch. Terms that have not changed then keep their date, and cost no write.
 	Periodic bool
-	// AnsweredBy, if set, is when the sender is told to try again. It may then confirm other terms, so the request goes on only for validators that have none.
-	AnsweredBy time.Time
+	// SenderGone, if set, reports that the sender no longer waits. It may then confirm other terms, so the request goes on only for validators that have none.
+	SenderGone func() bool
 }
 
 // covers returns a test of whether a token's record is for this request's.
@@ -79,9 +80,9 @@ func (t *Table) SetTerms(ctx context.Context, r Request, now time.Time) error {
 	var lapsed atomic.Bool
 	saving, ctx := errgroup.WithContext(ctx)
 	saving.SetLimit(stagesAtOnce)
-	for n, stage := range stages {
+	for _, n := range rand.Perm(len(stages)) { // so that tries which are cut short add up
 		saving.Go(func() (err error) {
-			others[n], err = t.setStage(ctx, r, stage, value, now)
+			others[n], err = t.setStage(ctx, r, stages[n], value, now)
 			if errors.Is(err, errLapsed) { // later stages may have new validators
 				lapsed.Store(true)
 				return nil
@@ -138,7 +139,7 @@ var errLapsed = auction.Refuse(auction.Unavailable, "not all terms were set, as 
 // stillDue drops the reserved changes that may be older than a confirmed repeat, which has no date to beat them with.
 // Any request that comes after this check reads the reservations.
 func (t *Table) stillDue(ctx context.Context, r Request, changes [][]byte, before map[string][]byte) (due [][]byte, _ error) {
-	answered := !r.AnsweredBy.IsZero() && !time.Now().Before(r.AnsweredBy)
+	gone := r.SenderGone != nil && r.SenderGone()
 	var tokens [][]byte
 	for _, change := range changes {
 		tokens = append(tokens, datedKey(token, auction.PublicKey(change[1:])))
@@ -149,7 +150,7 @@ func (t *Table) stillDue(ctx context.Context, r Request, changes [][]byte, befor
 	}
 	for i, change := range changes {
 		sameToken := bytes.Equal(valueOf(before[string(tokens[i])]), valueOf(after[string(tokens[i])]))
-		if isFirst := before[string(change[:datedKeySize])] == nil; sameToken && (isFirst || !answered) {
+		if isFirst := before[string(change[:datedKeySize])] == nil; sameToken && (isFirst || !gone) {
 			due = append(due, change)
 		}
 	}

@@ -32,7 +32,7 @@ func TestARequestThatWasHeldUpUndoesNothing(t *testing.T) {
 					first := Request{Validators: []auction.PublicKey{validator}, Token: "own", Terms: only(2), Periodic: true}
 					second, outcome := first, make(chan error)
 					if second.Terms = only(1); ended == "answered" {
-						first.AnsweredBy = start.Add(200 * time.Millisecond)
+						first.SenderGone = func() bool { return time.Since(start) >= 200*time.Millisecond }
 					}
 					go func() { outcome <- tables[5].SetTerms(t.Context(), first, noon.Add(time.Second)) }()
 					if time.Sleep(200 * time.Millisecond); ended == "revoked" {
@@ -51,7 +51,7 @@ func TestARequestThatWasHeldUpUndoesNothing(t *testing.T) {
 
 func TestABatchThatOutlivesItsAnswerStillSetsNewValidatorsTerms(t *testing.T) {
 	_, tables := openAll(t)
-	late := Request{Validators: []auction.PublicKey{validator, {8}}, Token: "own", Terms: only(2), Periodic: true, AnsweredBy: time.Now()}
+	late := Request{Validators: []auction.PublicKey{validator, {8}}, Token: "own", Terms: only(2), Periodic: true, SenderGone: func() bool { return true }}
 	require.NoError(t, tables[0].Grant(t.Context(), late.Validators, TokenDigest("own"), noon))
 	require.NoError(t, setBy(t.Context(), "sidecar", tables[0], only(1), noon))
 	requireRefusal(t, tables[0].SetTerms(t.Context(), late, noon), auction.Unavailable)
