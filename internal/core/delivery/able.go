@@ -10,7 +10,7 @@ import (
 
 var (
 	noPublisher = auction.Refuse(auction.Unavailable, "neither this relay nor any voter has a working beacon node, so no block could be published")
-	noVoucher = auction.Refuse(auction.Unavailable, "only Grandine beacon nodes work, and none could show that a block is public if its relay died: run another client too")
+	noVoucher   = auction.Refuse(auction.Unavailable, "only Grandine beacon nodes work, and none could show that a block is public if its relay died: run another client too")
 	fewSigners  = auction.Refuse(auction.Unavailable, "no quorum of voters has both the builder's key and a working beacon node, so an envelope might not follow")
 	fewVotes    = auction.Refuse(auction.Unavailable, "too few voters can write to their disks, so a signed block could not claim its slot")
 )

@@ -150,7 +150,7 @@ func (t *Table) stillDue(ctx context.Context, r Request, changes [][]byte, befor
 	}
 	for i, change := range changes {
 		sameToken := bytes.Equal(valueOf(before[string(tokens[i])]), valueOf(after[string(tokens[i])]))
-		if isFirst := before[string(change[:datedKeySize])] == nil; sameToken && (isFirst || !gone) {
+		if isFirst := lastDate(change[:datedKeySize], before) == 0; sameToken && (isFirst || !gone) {
 			due = append(due, change)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/base/testbuild"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -51,12 +52,15 @@ func TestARequestThatWasHeldUpUndoesNothing(t *testing.T) {
 
 func TestABatchThatOutlivesItsAnswerStillSetsNewValidatorsTerms(t *testing.T) {
 	_, tables := openAll(t)
-	late := Request{Validators: []auction.PublicKey{validator, {8}}, Token: "own", Terms: only(2), Periodic: true, SenderGone: func() bool { return true }}
+	late := Request{Validators: []auction.PublicKey{validator, {8}, {9}}, Token: "own", Terms: only(2), Periodic: true, SenderGone: func() bool { return true }}
 	require.NoError(t, tables[0].Grant(t.Context(), late.Validators, TokenDigest("own"), noon))
 	require.NoError(t, setBy(t.Context(), "sidecar", tables[0], only(1), noon))
+	underWay := newDated(datedKey(standingTerms, auction.PublicKey{9}), millis(noon)+1, nil)
+	require.NoError(t, tables[0].reserve(t.Context(), [][]byte{underWay}, noon))
 	requireRefusal(t, tables[0].SetTerms(t.Context(), late, noon), auction.Unavailable)
 	requireStanding(t, tables[4], validator, only(1))
 	requireStanding(t, tables[4], auction.PublicKey{8}, only(2))
+	requireStanding(t, tables[4], auction.PublicKey{9}, eth.Terms{})
 }
 
 func TestTheLargestBatchOfUnchangedTermsIsConfirmedInTime(t *testing.T) {
