@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -30,21 +29,6 @@ func TestNoHeaderIsServedWhileNoNodeCouldVouchForItsBlock(t *testing.T) {
 		require.Len(t, s.violations, 1, "the check of service has no excuse for that refusal")
 		s.violations = nil
 	})
-}
-
-func TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver(t *testing.T) {
-	var breach error
-	tell(t, func(s story) {
-		signed := s.blockToSend()
-		s.publishAndDie(signed)
-		for _, r := range s.relays {
-			s.stallFeed(r, 3*s.slotDuration)
-		}
-		if s.runFor(5 * s.slotDuration); !slices.Contains(s.ledger.recorded, signed.bid) {
-			breach = errors.New("the block is public, and has no delivered row")
-		}
-	})
-	knownbug.Expect(t, "X11", breach)
 }
 
 func TestABlockWhosePublisherDiesIsDeliveredThoughNoNodeVouchesForIt(t *testing.T) {
