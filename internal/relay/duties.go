@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/hedge"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
@@ -33,6 +34,11 @@ func (r *Relay) Duties() (duties []ingest.Duty, err error) {
 		duties = append(duties, ingest.Duty{Slot: duty.Slot, Index: duty.Index, Proposer: duty.Proposer})
 	}
 	return duties, err
+}
+
+// Proposes implements serve.Backend.
+func (r *Relay) Proposes(slot auction.Slot, validator auction.PublicKey) bool {
+	return slices.ContainsFunc(r.beacon.Duties(), func(d beacon.Duty) bool { return d.Slot == slot && d.Proposer == validator })
 }
 
 // shareDuties lends this relay's list of proposers to its peers, and borrows one while its own nodes give no whole one.

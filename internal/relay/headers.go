@@ -74,7 +74,7 @@ func (h *servedHeaders) parentRootOf(opening *auction.Opening) (root auction.Has
 
 // winner returns an auction's best bid as of a network time, or as of now if that is zero.
 func (r *Relay) winner(ctx context.Context, key auction.Key, asOf time.Time) (*auction.Bid, error) {
-	return r.query(ctx, headers.Query{Key: key, Moment: r.moment(asOf), Exact: true})
+	return r.query(ctx, headers.Query{Key: key, Moment: r.moment(asOf)})
 }
 
 func (r *Relay) moment(asOf time.Time) *time.Duration {

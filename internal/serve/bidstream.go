@@ -50,7 +50,7 @@ func (a *API) streamBids(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), max(s.left(), 0)+streamOvertime)
 	defer cancel()
 	defer context.AfterFunc(a.lifetime, cancel)()
-	if !a.signs.proposing.Contains(s.proposer) { // anybody can sign auth for a key of their own
+	if !a.signs.proposing.Contains(s.proposer) && !s.mayOpenInTime() { // anybody can sign auth for a key of their own
 		if seen := s.look(ctx, false); seen.bid == nil {
 			return cmp.Or(seen.err, error(auction.Refuse(auction.Unavailable, "this relay knows of no auction that %s proposes", s.proposer)))
 		}
@@ -76,6 +76,12 @@ func (a *API) streamBids(w http.ResponseWriter, r *http.Request) error {
 	status, reason := s.run(socket.CloseRead(ctx), socket, first)
 	_ = socket.Close(status, string(reason))
 	return nil
+}
+
+// mayOpenInTime reports whether the duties promise an auction to the stream's proposer. Those
+// of later slots are not held, or they could take the places that are kept for this one's.
+func (s *bidStream) mayOpenInTime() bool {
+	return s.key.Slot <= s.backend.Network().SlotAt(s.last)+1 && s.left() > 0 && s.backend.Proposes(s.key.Slot, s.proposer)
 }
 
 // enter claims a stream's room, and its place in a line.
@@ -107,7 +113,10 @@ func (a *API) readStreamRequest(r *http.Request) (*bidStream, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := a.timingOf(r, request.key.Slot, auth)
+	t, err := a.timingOf(r, request.key.Slot, auth)
+	if err != nil {
+		return nil, err
+	}
 	length := earliest(t.wanted, t.began.Add(t.timeout)).Sub(t.began)
 	switch {
 	case t.sent.IsZero() || !t.hasTimeout:

@@ -20,12 +20,13 @@ import (
 	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/serve"
 	"github.com/tollgate-relay/tollgate/internal/web"
+	"github.com/tollgate-relay/tollgate/internal/web/webtest"
 )
 
 func handshake(a *eth.Attributes, auth *builderapi.SignedRequestAuth, sent, timeout int) *http.Request {
@@ -111,6 +112,7 @@ func TestABidStreamSendsEachWinnerUpToOneMoment(t *testing.T) {
 		want    []string
 	}{
 		"a near relay":       {-997, rising, []string{"1 at -997", "2 at -100", "close 1000 at -100"}},
+		"a relay far behind": {-1700, rising, []string{"1 at -1700", "2 at -100", "close 1000 at -100"}},
 		"a far relay":        {-911, rising, []string{"1 at -911", "2 at -100", "close 1000 at -100"}},
 		"a late handshake":   {-20, rising, []string{"2 at -20", "close 1000 at -20"}},
 		"no bid":             {-1000, nil, []string{"close 1000 at -100"}},
@@ -147,6 +149,7 @@ func TestABidStreamIsRefusedBeforeItOpens(t *testing.T) {
 			require.Contains(t, r.answer(t, request).RequireRefusal(t, http.StatusBadRequest, auction.Malformed), name)
 		}
 		require.Contains(t, r.answer(t, handshake(gloasSlot, auth, -11_000, 10_001)).RequireRefusal(t, http.StatusBadRequest, auction.Malformed), "at most 10000")
+		require.Contains(t, r.answer(t, handshake(gloasSlot, auth, -7999, 500)).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable), "check your clock")
 		r.answer(t, handshake(gloasSlot, authFor("rival.test"), -11_000, 500)).RequireRefusal(t, http.StatusBadRequest, "wrong_request_auth")
 		r.answer(t, handshake(gloasSlot, ethtest.RequestAuth(gloas, 6, 0, "relay.test"), -11_000, 500)).RequireRefusal(t, http.StatusBadRequest, "wrong_request_auth")
 		r.answer(t, handshake(gloasSlot, strangers, -11_000, 500)).RequireRefusal(t, http.StatusUnauthorized, web.Unauthorized)
@@ -160,14 +163,19 @@ func TestABidStreamIsRefusedBeforeItOpens(t *testing.T) {
 }
 
 func TestAStreamThatComesJustBeforeItsAuctionIsHeld(t *testing.T) {
-	inSlot(t, -1000, func(t *testing.T) {
-		unannounced, auth := ethtest.Attributes(gloas, gloasSlot.Slot, gloasSlot.ParentHash, 1), ethtest.RequestAuth(gloas, gloasSlot.Slot, 1, "relay.test")
-		newGloasRelay(noBid).answer(t, handshake(unannounced, auth, -1000, 1000)).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
-		var breach error
-		if time.Now().Before(intoSlot(-100)) {
-			breach = errors.New("the handshake was refused while its auction could still open")
-		}
-		knownbug.Expect(t, "E5", breach)
+	bid := gloasBid(t, 1)
+	inSlot(t, -14_000, func(t *testing.T) {
+		r := newGloasRelay(func(ms int) (first *eth.SignedBuilderBid, _ error) {
+			if ms >= -500 {
+				first = bid
+			}
+			return first, nil
+		})
+		r.mux, r.duties = webtest.NewMux(), map[auction.Slot]auction.PublicKey{gloasSlot.Slot: gloasSlot.Proposer}
+		serve.New(r.mux, r) // which is told of no auction
+		r.answer(t, handshake(gloasSlot, delegatedAuth(), -14_000, 1000)).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
+		time.Sleep(13 * time.Second)
+		require.Equal(t, []string{"1 at -500", "close 1000 at -100"}, readAll(t, r.open(t)))
 	})
 }
 

@@ -9,8 +9,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/headers"
-	"github.com/tollgate-relay/tollgate/internal/core/netclock"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
@@ -22,9 +20,11 @@ const (
 	// usualTimeout is mev-boost's, and gloasTimeout the builder specs', for a caller that does not state its own.
 	usualTimeout, gloasTimeout = 950 * time.Millisecond, 500 * time.Millisecond
 	maxTimeout                 = 3 * time.Second
+	// provableAhead is how long before a moment it is worth seeking proof of its winner.
+	provableAhead = 50 * time.Millisecond
 )
 
-// timing is what a request says of when it wants its answer.
+// timing is what a request says of when it wants its answer. If it has a date, no relay's clock has a part in that.
 type timing struct {
 	// sent is its date, or zero. began is when its timeout started.
 	sent, began time.Time
@@ -35,12 +35,11 @@ type timing struct {
 }
 
 // timingOf is given no auth before Gloas.
-func (a *API) timingOf(r *http.Request, slot auction.Slot, auth eth.RequestAuth) timing {
+func (a *API) timingOf(r *http.Request, slot auction.Slot, auth eth.RequestAuth) (timing, error) {
 	network, now := a.backend.Network(), a.backend.Now()
-	t := timing{sent: sentAt(r)}
-	// A caller whose clock is well ahead has no more time for that. A date that may be right is kept, so that relays choose one moment.
-	if t.began = cmp.Or(t.sent, now); t.began.Sub(now) > headers.MaxAhead+netclock.MaxDoubt {
-		t.began = now
+	t := timing{sent: sentAt(r, network.SlotStart(slot))}
+	if t.began = cmp.Or(t.sent, now); t.began.Sub(now) > maxTimeout {
+		return t, auction.Refuse(auction.Unavailable, "Date-Milliseconds is %v ahead of this relay's time, so check your clock", t.began.Sub(now).Round(time.Millisecond))
 	}
 	switch t.timeout, t.hasTimeout = milliseconds(r.Header.Get("X-Timeout-Ms")); {
 	case t.hasTimeout:
@@ -57,7 +56,7 @@ func (a *API) timingOf(r *http.Request, slot auction.Slot, auth eth.RequestAuth)
 		delay = lastCall
 	}
 	t.wanted, t.hasDelay = network.SlotStart(slot).Add(delay), asked
-	return t
+	return t, nil
 }
 
 // delayIn reads headerDelay from the auth's data, since Prysm drops the query of a builder's URL.
@@ -73,6 +72,9 @@ func delayIn(auth eth.RequestAuth) (delay time.Duration, asked bool) {
 func (a *API) awaitMoment(r *http.Request, t timing) (time.Time, error) {
 	moment := earliest(t.wanted, t.began.Add(min(t.timeout, maxTimeout))).Add(-replyMargin)
 	if !t.hasDelay || !moment.After(t.began) {
+		if early := t.began.Sub(a.backend.Now()) - provableAhead; early > 0 {
+			return t.sent, web.PayAfter(r, early, web.RequestCost)
+		}
 		return t.sent, nil
 	}
 	return moment, web.PayAfter(r, moment.Sub(a.backend.Now()), web.RequestCost)

@@ -25,6 +25,7 @@ var (
 type fakeBackend struct {
 	serve.TermsKeeper
 	notReady error
+	duties   map[auction.Slot]auction.PublicKey
 	header   func(auction.Key, auction.PublicKey, time.Time) (*eth.SignedBuilderBid, error)
 	unblind  func(context.Context, *eth.SignedBlock, bool) (payload.Payload, error)
 	register func([]eth.Registration) error
@@ -44,6 +45,10 @@ func (b *fakeBackend) Unblind(ctx context.Context, block *eth.SignedBlock, revea
 
 func (b *fakeBackend) Register(_ context.Context, batch registry.Batch) error {
 	return b.register(batch.Entries)
+}
+
+func (b *fakeBackend) Proposes(slot auction.Slot, validator auction.PublicKey) bool {
+	return b.duties[slot] == validator
 }
 
 func (*fakeBackend) URLs() []string { return []string{ethtest.URL} }

@@ -78,7 +78,11 @@ func (a *API) getHeader(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *API) serveBid(w http.ResponseWriter, r *http.Request, request bidRequest, auth eth.RequestAuth) error {
-	asOf, err := a.awaitMoment(r, a.timingOf(r, request.key.Slot, auth))
+	t, err := a.timingOf(r, request.key.Slot, auth)
+	if err != nil {
+		return err
+	}
+	asOf, err := a.awaitMoment(r, t)
 	if err != nil {
 		return err
 	}
@@ -91,12 +95,12 @@ func (a *API) serveBid(w http.ResponseWriter, r *http.Request, request bidReques
 	return err
 }
 
-// sentAt reads Date-Milliseconds. The header is a hint, so a proposer that
-// garbles it is served as one that left it out.
-func sentAt(r *http.Request) time.Time {
+// sentAt reads Date-Milliseconds. The header is a hint, so a proposer that garbles it, or
+// gives a time that is nowhere near its slot, as in other units, is served as one that left it out.
+func sentAt(r *http.Request, slotStart time.Time) time.Time {
 	milliseconds, err := strconv.ParseInt(r.Header.Get("Date-Milliseconds"), 10, 64)
-	if err != nil || milliseconds <= 0 {
-		return time.Time{}
+	if sent := time.UnixMilli(milliseconds); err == nil && sent.Sub(slotStart).Abs() <= time.Hour {
+		return sent
 	}
-	return time.UnixMilli(milliseconds)
+	return time.Time{}
 }

@@ -95,7 +95,7 @@ func TestGetHeaderPassesTheQuestionOn(t *testing.T) {
 		},
 	})
 	slot, parent, proposer := attributes.Slot, attributes.ParentHash, attributes.Proposer
-	for date, want := range map[string]time.Time{"1700000084250": time.UnixMilli(1700000084250), "": {}, "soon": {}} {
+	for date, want := range map[string]time.Time{"1700000084250": time.UnixMilli(1700000084250), "": {}, "soon": {}, "1700000084": {}, "1700000084250000000": {}} {
 		got := relay.Get(t, headerPath(slot, parent, proposer), webtest.Headers{"Date-Milliseconds": date})
 		require.Equal(t, http.StatusNoContent, got.Status)
 		require.Equal(t, want, <-times)

@@ -41,6 +41,8 @@ type Backend interface {
 
 	// URLs are those by which proposers know the network's relays.
 	URLs() []string
+	// Proposes reports whether the duties, as last heard, give a slot to a validator.
+	Proposes(auction.Slot, auction.PublicKey) bool
 	// SetPaymentCap stores an authenticated validator's cap, if it proposes the slot. Any but the first is ignored, as it may be a replay.
 	SetPaymentCap(context.Context, auction.Slot, auction.PublicKey, eth.Gwei) (isFirst bool, _ error)
 }

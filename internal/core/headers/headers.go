@@ -65,12 +65,10 @@ type Server struct {
 type request struct {
 	id host.RequestID
 	Query
-	// bound is set if it must get the winner of its date or nothing.
-	bound bool
 	// crowded is set if there is no room for it to wait.
 	crowded bool
 	askedAt time.Duration
-	// chosen is the latest winner that it has been given, if it is not bound.
+	// chosen is the latest winner that it has been given, if it has no date.
 	chosen *auction.Bid
 }
 
@@ -89,7 +87,7 @@ func (s *Server) Ask(id host.RequestID, q Query) {
 	if q.AgeAt != 0 { // it may have waited for a core or the lock while others went ahead
 		q.Age += s.host.Now - q.AgeAt
 	}
-	r := &request{id: id, Query: q, bound: s.binds(q), askedAt: s.host.Now, crowded: len(s.waiting) >= maxWaiting}
+	r := &request{id: id, Query: q, askedAt: s.host.Now, crowded: len(s.waiting) >= maxWaiting}
 	if s.gossip.Visibility.Speak(); !s.answer(r, s.gossip.Choose(q.Key)) {
 		s.waiting = append(s.waiting, r)
 	}

@@ -215,23 +215,6 @@ func TestADateIsNeverAnsweredWithALaterWinner(t *testing.T) {
 	r.heldUpUntil(start+900*ms).at(start+time.Second).hear(start+time.Second).Ask(2, dated(start))
 	r.Ask(3, dated(start+10*ms))
 	require.Equal(t, []host.Answer{{Request: 2, Refusal: forgotten}, {Request: 3, Bid: high}}, r.answers())
-
-	// A relay that has kept time blames the proposer's clock.
-	r.at(start+2*time.Second).hear(start+2*time.Second).Ask(4, dated(start))
-	r.Ask(5, dated(time.Hour))
-	require.Equal(t, []host.Answer{{Request: 4, Bid: high}, {Request: 5, Bid: high}}, r.answers())
-}
-
-func TestAHoldUpBindsOnlyTheDatesThatItCouldHaveLeftUnread(t *testing.T) {
-	r := newRelay().at(start)
-	r.store(1, 0)
-	now := start
-	for ; now < start+2*time.Second; now += 50 * ms {
-		r.at(now).heldUpUntil(now + 40*ms)
-	}
-	high := r.at(now).store(2, now-500*ms)
-	r.hear(now+ms).Ask(1, dated(now-time.Second))
-	require.Equal(t, []host.Answer{{Request: 1, Bid: high}}, r.answers())
 }
 
 func TestAProposerThatGivesNoDateWaitsForNoProof(t *testing.T) {
@@ -261,7 +244,6 @@ func TestAWinnerIsNotServedOnceABetterBidHasFallenDue(t *testing.T) {
 	low := r.store(1, 0)
 	r.hear(start+ms).store(2, start+10*ms)
 	query := dated(start)
-	query.Exact = true
 	r.at(start+gossip.MaxStaleness-ms).Ask(1, query)
 	require.Equal(t, []host.Answer{{Request: 1, Bid: low}}, r.answers())
 	r.at(start+gossip.MaxStaleness).gossip.OnState(host.Direct(1), &message.State{Asked: r.host.Stamp()})
@@ -278,16 +260,6 @@ func TestALateStepIsNotDueJustBecauseItsStampIsOld(t *testing.T) {
 	require.Equal(t, []host.Answer{{Request: 1, Bid: low}}, r.answers())
 }
 
-func TestAnExactQueryIsNeverAnsweredAsOfNow(t *testing.T) {
-	r, late := newRelay().at(start), dated(start)
-	r.store(1, 0)
-	high := r.store(2, start+10*ms)
-	r.at(start+500*ms).hear(start+500*ms).Ask(1, late)
-	late.Exact = true
-	r.Ask(2, late)
-	require.Equal(t, []host.Answer{{Request: 1, Bid: high}, {Request: 2, Refusal: forgotten}}, r.answers())
-}
-
 func TestARequestThatFindsTheQueueFullIsRefusedAtOnce(t *testing.T) {
 	r := newRelay().at(start) // which is not fresh yet
 	for id := range host.RequestID(maxWaiting + 1) {
@@ -297,26 +269,6 @@ func TestARequestThatFindsTheQueueFullIsRefusedAtOnce(t *testing.T) {
 	require.Equal(t, maxWaiting, r.Waiting())
 	require.Len(t, answers, 1)
 	require.Equal(t, auction.Unavailable, answers[0].Refusal.Code)
-}
-
-func TestADateBindsARequestThatWaitedInTheRelaysOwnQueue(t *testing.T) {
-	r := newRelay().at(start).hear(start + 50*ms)
-	r.store(1, 0)
-	r.store(2, start+10*ms)
-	query := dated(start)
-	query.Age = 350 * ms
-	r.at(start+query.Age).hear(start+query.Age).Ask(1, query)
-	require.Equal(t, []host.Answer{{Request: 1, Refusal: forgotten}}, r.answers())
-}
-
-func TestADateBindsARequestThatWaitedAfterItsAgeWasRead(t *testing.T) {
-	r := newRelay().at(start).hear(start + 50*ms)
-	r.store(1, 0)
-	r.store(2, start+10*ms)
-	query := dated(start)
-	query.Age, query.AgeAt = 100*ms, start+100*ms
-	r.at(start+350*ms).hear(start+350*ms).Ask(1, query)
-	require.Equal(t, []host.Answer{{Request: 1, Refusal: forgotten}}, r.answers())
 }
 
 // After every relay has restarted, the newest auction that any remembers may be long over.

@@ -13,15 +13,12 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/visibility"
 )
 
-// A date binds a relay if it is within these of the request's arrival. Any other is taken for a wrong clock.
-const (
-	MaxAhead  = 50 * time.Millisecond
-	maxBehind = 150 * time.Millisecond
-)
+// maxBehind is the longest that a request is expected to take to reach a relay.
+const maxBehind = 150 * time.Millisecond
 
 var (
 	unproved  = auction.Refuse(auction.Unavailable, "this relay has heard too few voters to be sure of the winner at the request's date")
-	forgotten = auction.Refuse(auction.Unavailable, "this relay did not learn the winner at the request's date in time: it was held up, or the voters in its reach differed")
+	forgotten = auction.Refuse(auction.Unavailable, "this relay no longer knows the winner at the request's date: the request came late or from a slow clock, the relay was held up, or the voters in its reach differed")
 	passed    = auction.Refuse(auction.Unavailable, "this relay was too slow to serve the winner at the request's date, and a better bid has fallen due since")
 	withdrawn = auction.Refuse(auction.Unavailable, "the winner at the request's date may have been replaced")
 	unnoted   = auction.Refuse(auction.Unavailable, "too few regions answered to note at which value this block is offered")
@@ -108,19 +105,6 @@ func (v view) isFresh(bid *auction.Bid) bool {
 	return known && v.freshAsOf != nil && v.freshAsOf(v.key.Slot, beaten-1)
 }
 
-// binds reports whether a query must get the winner of its date or nothing. A relay that
-// has been held up allows for the request having come just as that began.
-func (s *Server) binds(q Query) bool {
-	h := s.host
-	if q.Moment == nil {
-		return false
-	}
-	near := func(now time.Duration) bool {
-		return *q.Moment <= now+MaxAhead && *q.Moment >= now-max(q.Age, h.Backlog())-maxBehind
-	}
-	return q.Exact || near(h.NetworkTime) || near(h.Wall) // lopsided queues can put network time out
-}
-
 // awaitsNote reports whether a request cannot have a bid until a quorum has noted that, and sees to it.
 func (s *Server) awaitsNote(r *request, bid *auction.Bid) bool {
 	return r.ToSign && bid != nil && bid.Raises && !s.Notes.MayServe(bid)
@@ -129,16 +113,16 @@ func (s *Server) awaitsNote(r *request, bid *auction.Bid) bool {
 // nameWinner answers a query that the relay is fresh for, unless it must wait for proof.
 func (s *Server) nameWinner(r *request, key auction.Key, held *register.Register, freshUntil time.Duration) (answered bool) {
 	h := s.host
-	bid, refusal := (*auction.Bid)(nil), unproved
+	var bid *auction.Bid
+	var refusal *auction.Refusal
 	v := view{key, held, s.window.Lanes(key), s.gossip.Visibility.Words(), h.Now, h.NetworkTime, freshUntil, h.Now - r.askedAt + r.Age, s.gossip.FreshAsOf, s.Notes}
 	if r.Moment != nil {
 		bid, refusal = v.winner(*r.Moment)
-	}
-	if refusal != nil && !r.bound {
+	} else {
 		if !v.mayKeep(r.chosen) && !s.awaitsNote(r, r.chosen) {
 			r.chosen = v.latest(r.Query)
 		}
-		bid, refusal = r.chosen, nil
+		bid = r.chosen
 	}
 	// A likely winner is noted while its proof comes. The answers may show that one which seems passed is not.
 	if s.awaitsNote(r, bid) && refusal != unproved {
@@ -153,7 +137,7 @@ func (s *Server) nameWinner(r *request, key auction.Key, held *register.Register
 	case refusal != nil:
 		bid = nil
 	}
-	if r.bound && (h.Now > r.askedAt || refusal != nil) {
+	if r.Moment != nil && (h.Now > r.askedAt || refusal != nil) {
 		h.Emit(Waited{For: h.Now - r.askedAt, Proved: refusal == nil})
 	}
 	h.Emit(host.Answer{Request: r.id, Bid: bid, Refusal: refusal})

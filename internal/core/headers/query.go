@@ -9,10 +9,8 @@ import (
 // Query asks for the winner for a slot and parent.
 type Query struct {
 	Key auction.Key
-	// Moment is a wall time, or nil for now. Relays that are given the same one name the same winner.
+	// Moment is a wall time, or nil for now. Relays that are given the same one name the same winner or refuse, whatever their clocks say.
 	Moment *time.Duration
-	// Exact is set if the moment is by a relay's clock, and so binds however late the query comes.
-	Exact bool
 	// Age is how long ago the request reached the relay's machine. AgeAt, if set, is the monotonic time at which that was read.
 	Age, AgeAt time.Duration
 	// ToSign is set for a proposer, who is not given a header that it has no time left to sign.

@@ -55,8 +55,6 @@ type Host struct {
 	heldUpAt time.Duration
 	// pausedAt is the latest time that it was a long one.
 	pausedAt time.Duration
-	// backlogs are those of the latest hold-ups, oldest first.
-	backlogs []backlog
 }
 
 // longPause is about the shortest that could leave the news of a bid unread until the bid was forgotten.
@@ -67,7 +65,6 @@ func New(r *roster.Roster, id roster.RelayID, slotDuration time.Duration, seed u
 	self, _ := r.Member(id)
 	return &Host{
 		Roster: r, Self: self, Peers: peers.NewView(r, self), Boot: seed, SlotDuration: slotDuration, Now: now, wake: now, heldUpAt: now, pausedAt: now,
-		backlogs:        firstBacklog(now),
 		AttestationsDue: func(auction.Slot) time.Duration { return slotDuration / 3 },
 		PayloadDue:      func(auction.Slot) time.Duration { return 0 },
 		ParentRootOf:    func(auction.Opening) auction.Hash { return auction.Hash{} },
@@ -80,7 +77,6 @@ func New(r *roster.Roster, id roster.RelayID, slotDuration time.Duration, seed u
 // Begin starts an event, and ends the life of the previous one's effects.
 func (h *Host) Begin(now, wall, networkTime time.Duration) {
 	if now-LateTimer > h.wake {
-		h.noteBacklog(now)
 		h.heldUpAt = now
 	}
 	h.Now, h.Wall, h.NetworkTime = now, wall, networkTime

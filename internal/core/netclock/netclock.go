@@ -25,9 +25,6 @@ const (
 	tieBeyond = 50 * time.Millisecond
 )
 
-// MaxDoubt is the most that a wall clock can be out while the samples still allow it.
-const MaxDoubt = slowestExchange + trustWithin
-
 // sample is a peer's wall clock, held as an offset from the local monotonic
 // clock so that a step of the local wall clock does not spoil it.
 type sample struct {

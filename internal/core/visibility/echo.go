@@ -30,6 +30,9 @@ const (
 	// A voter is wary for waryFor after some voter's word has been waryLag behind.
 	waryLag = 250
 	waryFor = 2 * time.Second
+	// hush is how long peers may hold a word that they have taken. A voter that has lost track of its own says nothing
+	// for that long, so it contradicts none, however far out its clock was or is.
+	hush = maxLead + memory
 )
 
 func (t *Table) caution() caution {
@@ -46,12 +49,12 @@ func (t *Table) lead() message.Milli { return min(t.Mark(), t.now()+t.caution().
 func (t *Table) Speak() {
 	h := t.host
 	// The run before may have spoken for these moments. After a pause, the stamps that it should echo lie unread.
-	if !h.Self.Voter || h.Now-t.startedAt < maxLead*time.Millisecond || h.CatchingUp() {
+	if !h.Self.Voter || h.Now-t.startedAt < hush*time.Millisecond || h.CatchingUp() {
 		return
 	}
-	if t.spoken > t.now()+maxLead { // the clock has been put back, and peers drop the word too
+	if t.spoken > t.now()+maxLead { // the clock has been put back
 		t.forgetWords()
-		t.spoken = t.now()
+		t.spoken = min(t.spoken, t.now()+hush)
 	}
 	if t.spoken == never {
 		t.spoken = t.after(t.startedAt + maxLead*time.Millisecond - h.Now)

@@ -104,7 +104,7 @@ func TestARestartedVoterSpeaksForNoMomentThatItsLastRunDid(t *testing.T) {
 	r.startedAt = r.host.Now
 	r.store(bidOf(1), 0)
 	assert.Empty(t, r.at(start+10).Tell(agreement.Everyone).Spans)
-	told := r.at(start + maxLead).Tell(agreement.Everyone)
+	told := r.at(start + hush).Tell(agreement.Everyone)
 	assert.GreaterOrEqual(t, told.At+told.Spans[0].Since, last)
 	assert.GreaterOrEqual(t, r.echoes()[1], last)
 }
@@ -114,5 +114,30 @@ func TestAVoterWhoseClockIsPutBackStartsItsWordAgain(t *testing.T) {
 	r.store(bidOf(1), 0)
 	r.Speak()
 	r.host.Begin(r.host.Now, 0, (start - 5000).Time())
-	assert.Equal(t, start-5000, r.echoes()[1])
+	assert.Empty(t, r.echoes())
+	r.host.Begin(r.host.Now, 0, (start - 5000 + hush).Time())
+	assert.Equal(t, start-5000+hush, r.echoes()[1])
+}
+
+// Its peers' clocks are right, and they still hold its word.
+func TestAVoterWhoseClockFallsBehindSpeaksForNoMomentTwice(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		for behind := message.Milli(50); behind < 1000; behind += 50 {
+			r := newRelayAfar(time.Second)
+			r.store(bidOf(1), 0)
+			last := r.speaks()
+			if restarts {
+				r = newRelayAfar(time.Second)
+				r.startedAt = r.host.Now
+			}
+			r.store(bidOf(2), 0)
+			for now := start; now < last+memory; now++ {
+				r.host.Woke()
+				r.host.Begin(now.Time(), 0, (now - behind).Time())
+				if from, echoed := r.echoes()[2]; echoed {
+					require.GreaterOrEqual(t, from, last, "%d ms behind, restarted: %v", behind, restarts)
+				}
+			}
+		}
+	}
 }

@@ -61,7 +61,7 @@ func burstAgreement(x *evidence.Index, c *Check) {
 	var skewed []evidence.Round
 	for _, round := range x.Rounds(history.SameDate) {
 		round = evidence.Filter(round, func(ask *history.Ask) bool {
-			return evidence.Answered(ask) && x.Chain.Live(&ask.Call, ask.Key) && (ask.Date == 0 || max(ask.Sent, ask.Written).Sub(ask.Date) <= oldestDate)
+			return evidence.Answered(ask) && x.Chain.Live(&ask.Call, ask.Key) && (ask.Date == 0 || ask.Sent.Sub(ask.Date) <= oldestDate)
 		})
 		if len(round) < 2 || round[0].Outcome == history.NoBid && round.Dissenter() == nil {
 			continue

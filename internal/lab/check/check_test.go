@@ -109,14 +109,6 @@ func datedBefore(age time.Duration) edit {
 	}
 }
 
-func writtenAfter(wait time.Duration) edit {
-	return func(h *history.History) {
-		for _, ask := range h.Asks {
-			ask.Date, ask.Written = ask.Sent, ask.Sent.Add(wait)
-		}
-	}
-}
-
 func slowed(kind history.FaultKind, delay time.Duration, relays ...string) edit {
 	fault := ht.Fault(kind, -3000, 3000, relays...)
 	fault.Delay = delay
@@ -182,7 +174,6 @@ var convictions = []struct {
 	{"one round split", "burst_agreement", splitRounds(1)},
 	{"two rounds split beside a wrong clock", "burst_agreement", both(slowed(history.ClockOffset, time.Second, "c"), splitRounds(2))},
 	{"a split for the oldest date that binds", "burst_agreement", both(splitRounds(1), datedBefore(150*time.Millisecond))},
-	{"a split for a date that was written just in time", "burst_agreement", both(splitRounds(1), writtenAfter(150*time.Millisecond))},
 	{"a split once a wrong clock is forgotten", "burst_agreement", both(add(ht.Fault(history.ClockOffset, -9000, -5200, "c")), splitRounds(1))},
 	{"a firm bid answered as if it could be replaced", "best_acknowledged", add(bid("c", -700, history.Outcome(auction.NotNeeded), 40))},
 	{"one round split by a cut link", "burst_agreement", both(bridged, splitRounds(1))},
@@ -257,7 +248,6 @@ var acquittals = map[string]edit{
 	"stake refused after a loss":    add(debt(2, 0), bid("c", -700, stakeRefused, 40)),
 	"stale within 400 ms":           add(probe("a", 249, ok, 20)),
 	"builder yet to reconnect":      both(backAtC, add(bid("c", 100, history.NoAnswer, 40))),
-	"written too late to bind":      both(splitRounds(1), writtenAfter(151*time.Millisecond)),
 	"a split beside a wrong clock":  both(slowed(history.ClockOffset, time.Second, "c"), splitRounds(1)),
 	"disks too slow to work":        both(slowed(history.SlowDisk, 2*time.Second, "a", "b"), both(bidFailsAtC, refusedTwice)),
 	"link too slow to work":         both(slowed(history.Degrade, time.Second, "c"), both(bidFailsAtC, refusedTwice)),

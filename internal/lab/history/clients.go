@@ -176,8 +176,6 @@ type Ask struct {
 	// Early is when an answered request left, if it asked to wait for a later moment. Date, Due and Sent
 	// are then that moment, so that its answer must be as fresh and as prompt as one to a request sent then.
 	Early Time `json:"early,omitzero"`
-	// Written, if known, is when a dated request was about to be given to its socket. It cannot have arrived sooner.
-	Written Time `json:"written,omitzero"`
 }
 
 // Left returns when the request's first byte left.

@@ -6,10 +6,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/http/httptrace"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -83,10 +81,6 @@ func (c *relayClient) getHeader(ctx context.Context, ask headerRequest) *headerR
 	*record = history.Ask{Call: history.Call{Due: history.At(ask.leaves())}, Key: keyRecord(ask.parent.Key()), Kind: ask.kind, Round: ask.round}
 	if ask.dated {
 		record.Date = history.At(ask.due.Truncate(time.Millisecond))
-		// A load that is short of CPU can take so long to connect and write that the date no longer binds.
-		var written atomic.Int64
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { written.Store(int64(history.Now())) }})
-		defer func() { record.Written = history.Time(written.Load()) }()
 	}
 	if ask.form != traffic.AskPlain {
 		record.Form = string(ask.form)

@@ -25,6 +25,8 @@ type Network struct {
 	RoundTripMs map[string]map[string]int `toml:"round_trip_ms"`
 	// DelayScale multiplies every round trip.
 	DelayScale float64 `toml:"delay_scale"`
+	// Lopsided is the share of the way back from a later region that is added to the way there instead.
+	Lopsided float64 `toml:"lopsided"`
 	// Jitter, Loss and Mbit apply each way between two regions.
 	Jitter tomlfile.Duration `toml:"jitter"`
 	Loss   float64           `toml:"loss"`
@@ -84,7 +86,12 @@ func (n *Network) Link(from, to roster.Region) shaper.Link {
 	if from == to {
 		return shaper.Link{}
 	}
-	return shaper.Link{Delay: n.RoundTrip(from, to) / 2, Jitter: n.Jitter.Duration, Loss: n.Loss, BitsPerSecond: n.Mbit * 1e6}
+	half := n.RoundTrip(from, to) / 2
+	moved := time.Duration(float64(half) * n.Lopsided)
+	if from > to {
+		moved = -moved
+	}
+	return shaper.Link{Delay: half + moved, Jitter: n.Jitter.Duration, Loss: n.Loss, BitsPerSecond: n.Mbit * 1e6}
 }
 
 // Neighbour returns the region nearest to a region.
@@ -121,6 +128,7 @@ func (n *Network) validate(files tomlfile.Layers) {
 	files.Require(n.Mbit >= 0, "network.mbit", "must not be negative")
 	files.Require(n.InterfaceMbit >= 0, "network.interface_mbit", "must not be negative")
 	requireShare(files, "network.loss", n.Loss)
+	requireShare(files, "network.lopsided", n.Lopsided)
 }
 
 func (n *Network) requireRegion(files tomlfile.Layers, key, region string) {

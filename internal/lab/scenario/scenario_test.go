@@ -56,6 +56,13 @@ func TestKestrel(t *testing.T) {
 	assert.EqualValues(t, usWest, s.Network.Neighbour(tokyo))
 }
 
+func TestLopsidedLinksKeepTheirRoundTrip(t *testing.T) {
+	const usEast, tokyo = 0, 4
+	n := load(t, "kestrel", "network.lopsided=0.8").Network
+	assert.Equal(t, 135*time.Millisecond, n.Link(usEast, tokyo).Delay)
+	assert.Equal(t, 15*time.Millisecond, n.Link(tokyo, usEast).Delay)
+}
+
 func TestOverrides(t *testing.T) {
 	s := load(t, "kestrel", "network.relays_per_region=200", "network.relays_in.tokyo=4", "network.loss=0",
 		"traffic.values=rising", "chain.slot_length=6s", "network.round_trip_ms.us-east.tokyo=300")

@@ -31,6 +31,7 @@ func (w *world) query(r *relay, q headers.Query, done func(host.Answer)) {
 		}
 	}
 	p.run(func() {
+		w.checkNetworkTime(p)
 		if bid, sure := p.snapshot.Winner(q, p.clocks().Mono); sure {
 			w.count("header: from the snapshot")
 			answered(host.Answer{Bid: bid})

@@ -77,12 +77,8 @@ var gossipMutants = []mutant{
 		"if !v.isFresh(bid) {", "if false {",
 	},
 	{
-		"a relay that was held up does not blame the proposer's clock", Agreed, "headers/proof.go",
-		"h.Backlog()", "0",
-	},
-	{
-		"a new node allows for a hold-up", Agreed, "host/host.go",
-		"firstBacklog(now)", "nil",
+		"an old date is not taken for a wrong clock", Agreed, "headers/proof.go",
+		"if r.Moment != nil {", "if r.Moment != nil && *r.Moment >= h.NetworkTime-v.waited-maxBehind {",
 	},
 	{
 		"proof needs a quorum's words", Agreed, "agreement/agreement.go",

@@ -20,7 +20,6 @@ import (
 
 // stories names the test that catches a rule's mutant, where random seeds seldom do.
 var stories = map[string]string{
-	"a new node allows for a hold-up":                      "TestARelayThatSleptThroughAMoveNamesTheSameWinner",
 	"a parent that may be abandoned is not served":         "TestAWrongNodeThatIsFirstToSeeAReorgServesNothing",
 	"a restart takes no announcement back":                 "TestRestartsLeaveAWrongNodeInTheMinority",
 	"a staged copy acknowledges nothing":                   "TestAGloasBidIsServedOnStagedCopiesButNotAcknowledged",

@@ -118,7 +118,7 @@ func (w *world) noteReplacement(p *process, b *bid, sequence uint64, a host.Answ
 	date := w.now + staleLimit
 	for _, r := range w.relays {
 		w.at(date, func() { w.askHeader(r, b.Key, nil, nil) })
-		w.at(date-w.upTo(headers.MaxAhead), func() { w.askHeader(r, b.Key, &date, nil) })
+		w.at(date-w.upTo(50*ms), func() { w.askHeader(r, b.Key, &date, nil) })
 	}
 }
 
