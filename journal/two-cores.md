@@ -56,7 +56,7 @@ The KZG set-up plays no part, as this scenario never loads it. The test and its 
 
 The whole test command then took 38 minutes on two cores, at e2298b46. Only `TestFaults` failed, on seed 258434502, with two winners for one date just after the cold start.
 The load had begun that request 108 ms after its date, and a date binds only if it arrives within 150. In seven more runs the load took up to 150 ms more to connect and write, which the checker did not know.
-That run did not record its writes, so this cause is inferred. The checker now goes by when a request was written. It judges fewer, but leaves out only those that must have arrived too late.
+That run did not record its writes, so this cause is inferred. The checker then went by when a request was written, until [the relay was fixed](bugs/x2-late-requests.md).
 
 One run in about 25, such as seed 90506050, broke no rule but had no settled round to judge. Each slot's last bid was answered after 590 ms, so the round came after the last header.
 The checker then judges the quiet rounds by the same rule, which gave that run one, so its P5 now counts as tested. A run can still have none.

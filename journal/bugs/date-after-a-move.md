@@ -7,3 +7,5 @@ The seats had moved during the pause, so the request went to a node that had onl
 
 **Fix.** For its first 400 ms a node takes no old date for a wrong clock. A proposer whose clock is far behind can then be refused in that time.
 `TestARelayThatSleptThroughAMoveNamesTheSameWinner` failed before, and the seed passes with this change alone.
+
+This rule has since been replaced: [every date binds](../every-date-binds.md).

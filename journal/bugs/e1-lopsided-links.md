@@ -6,9 +6,7 @@
 
 **Fix.** A sample is a range. A voter keeps its wall clock if most ranges allow it and no other reading fits more of them. A follower keeps its own if its best source's range allows it. Otherwise the estimate is as before.
 A bare majority of ranges was considered and not built: far peers would then shield a wrong clock that near ones can expose.
-A delayed or streamed request's moment now follows from its date unless that is over 553 ms ahead, which no allowed clock explains.
 
 **Tests.** `TestNoLinkMovesARightClock`, and "a relay that is behind" in `TestAHeaderIsHeldUntilOneMomentWithinTheCallersTime`. Both failed first.
 
-**Cost.** A clock that is wrong by less than the trip to its nearest voter is no longer corrected. If it is over 50 ms behind, its relay may take a near proposer's plain date for a wrong one, and answer as of now.
-A proposer whose clock is 50 to 553 ms ahead gets a delayed answer that much later, which may be after its timeout.
+**Cost.** A clock that is wrong by less than the trip to its nearest voter is no longer corrected. That made its relay take right dates for wrong ones, and name other winners, until [every date was made to bind](../every-date-binds.md).

@@ -6,4 +6,4 @@
 
 **Fix.** It closes with 1013. There is no cost.
 
-**Test.** "a late last look" in `TestABidStreamSendsEachWinnerUpToOneMoment`.
+**Test.** "a late last look" in `TestABidStreamSendsEachWinnerUpToOneMoment`. Without the fix it closes with 1008 `too_late`.

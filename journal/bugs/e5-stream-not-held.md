@@ -1,9 +1,9 @@
-# E5: a stream that comes just before its auction is not held
-
-This is open. No fix has been tried.
+# E5: a stream that came just before its auction was not held
 
 **Found by** a tester (a model), on v0.6.0. A stream that opened 200 ms before its auction got 503 at once.
 
-**Cause.** `streamBids` looks only once for a proposer with no open auction. It could hold the handshake if the duties name that proposer.
+**Cause.** `streamBids` looked only once for a proposer with no open auction, since anybody can sign auth for a key of their own.
 
-**Test.** `TestAStreamThatComesJustBeforeItsAuctionIsHeld` is expected to fail. Its backend will need duties.
+**Fix.** The duties count too, if the slot is on sale by the stream's last moment. There is no cost.
+
+**Test.** `TestAStreamThatComesJustBeforeItsAuctionIsHeld`, which fails without the fix.

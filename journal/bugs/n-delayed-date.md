@@ -13,3 +13,5 @@
 **Failed attempts.** None.
 
 **Cost.** Such a proposer has up to 50 ms less of the 200 ms that are left for the reply.
+
+This rule has since been replaced: [every date binds](../every-date-binds.md).

@@ -13,3 +13,5 @@
 **Failed attempts.** None.
 
 **Cost.** Such a request gets 503 if its date's winner has been overtaken for 200 ms. One system call for each request that misses the snapshot.
+
+This rule has since been replaced: [every date binds](../every-date-binds.md).

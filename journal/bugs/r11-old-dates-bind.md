@@ -9,3 +9,5 @@
 **Not chosen.** The kernel's word on a request's age is not enough alone. It dates a connection's last bytes, which may be a later request's, and only Linux gives it.
 
 **Test.** `TestAHoldUpBindsOnlyTheDatesThatItCouldHaveLeftUnread` failed before the fix. The share of refusals was not measured again on running relays.
+
+This rule has since been replaced: [every date binds](../every-date-binds.md).

@@ -7,6 +7,8 @@ The stream's last moment was 420 ms into the slot. `e` closed it normally at 358
 
 **Likely cause.** By the code, a stream can end normally before its last moment only if its relay's network time is out, here by over 60 ms. All the relays had one wall clock, so `e`'s first estimates would have been wrong. They were not recorded.
 
-**Left to do.** A stream's last look is not `Exact`, so it may be answered as of now if network time steps just then.
+**Fix.** [Every date binds](../every-date-binds.md). A stream's last moment follows from its request alone, and its last look gets that moment's winner or a refusal, however far out the relay's time is.
+
+**Tests.** "a relay far behind" in `TestABidStreamSendsEachWinnerUpToOneMoment` closed 700 ms early with 1000 before the fix. `TestARequestThatComesEarlyGetsNoOtherWinner` and the restarts in `TestOneWinnerWhereExchangesSayLittleOfTheTime` failed too.
 
 **Also in that run.** A slot went unsold after a reorg 1.4 s before it, with the beacon nodes of two relays down. Relays answered that they had no bid, as [in an earlier check](unsold-after-a-reorg.md). It was not traced.

@@ -1,9 +1,9 @@
-# X2: a request that comes late can get another winner
+# X2: a request that came late could get another winner
 
-This is open. No fix has been tried.
+**Found by** a reader (a model), in the records of [starved relays](s10-collapse.md). `TestFaults` had shown two winners once, and the checker was then changed to skip requests that were written late.
 
-**Found by** a reader (a model), in the records of [starved relays](s10-collapse.md).
+**Cause.** A date over 150 ms old was taken for a wrong clock, so one whose winner was gone was answered as of now.
 
-**Cause.** `binds` takes a date over 150 ms old for a wrong clock, so an unproved one is answered as of now. Refusing it would also refuse every proposer whose clock is that slow.
+**Fix.** [Every date binds](../every-date-binds.md), which has the cost. The checker again judges requests however late they were written.
 
-**Test.** `TestARequestThatComesLateGetsNoOtherWinner` is expected to fail.
+**Tests.** `TestARequestThatComesLateGetsNoOtherWinner` and `TestOneWinnerWhereExchangesSayLittleOfTheTime`. Both failed first. The tests of when a date was blamed on a clock went with that rule.

@@ -220,3 +220,5 @@ func (n *fakeNetwork) NextHeader(ctx context.Context, key auction.Key, root *auc
 func (*fakeNetwork) BidCaps(auction.Slot) (eth.BidCaps, error) { return eth.BidCaps{}, nil }
 
 func (*fakeNetwork) Transactions(auction.Slot, auction.PublicKey, payload.Payload) {}
+
+func (*fakeNetwork) Proposes(auction.Slot, auction.PublicKey) bool { return false }
