@@ -10,7 +10,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 - A relay that woke from a pause of 10 s took 1.8 s to rejoin and refused a signed block, on overloaded cores. Nine more pauses were clean.
 - After a pause of 9 s, a relay said `abandoned_parent` for a slot with no reorg, past its deadline.
 - Gloas header requests that came over a third of a slot early took 200 to 450 ms, and some were then refused.
-- In Gloas, relays called an ancestor of the head `abandoned_parent`, once. The slot had opened on it, a late child withheld its payload, and a rival child replaced that one. `dropsRival` is the suspect.
 - Healthy relays refused some dated headers as unproved while another relay exited or flapped, on overloaded cores.
 - One bad blob delayed the unproven listed builders at its address by 0.5 to 1.7 s. Beaten bids seem to stay in the line for blobs, for up to 2.6 s.
 

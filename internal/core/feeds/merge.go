@@ -9,7 +9,9 @@ import (
 // word is what the nodes say of an auction, whoever announced it.
 func (s *Set) word(key auction.Key, root auction.Hash) auction.Word {
 	w := auction.Word{Key: key, Stance: s.stance(key, root)}
-	w.Elsewhere = w.Stance.IsAbandoned() && slices.ContainsFunc(s.feeds, func(f *Feed) bool { return f.isStillWithout(key, root) })
+	w.Elsewhere = slices.ContainsFunc(s.feeds, func(f *Feed) bool {
+		return w.Stance.IsAbandoned() && f.isStillWithout(key, root) || w.Stance == auction.Unknown && f.isStillWithoutChild(key, root, s.watched)
+	})
 	if w.Stance != auction.Doubtful {
 		return w
 	}

@@ -83,7 +83,7 @@ func (f *Feed) stanceOn(key auction.Key, root auction.Hash, watched roots) aucti
 		return auction.Doubtful
 	case !f.Connected || !slices.Contains(f.forks.chain(), root):
 		return auction.Unknown
-	case root != f.forks.head && f.hasRival(key, watched, block.isOrphaned):
+	case root != f.forks.head && b.payload != key.Parent && f.hasRival(key, watched, block.isOrphaned):
 		return auction.Unknown // a wrong root may be an ancestor's, which outlives the block that was meant
 	case f.mayCarry(b, key.Parent) && !f.buildsOn(key) && !f.confirms(key, root):
 		return auction.BlockOnChain
@@ -116,6 +116,16 @@ func (f *Feed) isStillWithout(key auction.Key, root auction.Hash) bool {
 	}
 	last, announced := f.lastOn(key, root)
 	return f.forks.rulesOut(f.forks.chain(), root) || announced && last.key().Parent != key.Parent && last.stream == f.stream
+}
+
+// isStillWithoutChild is the same for a root that stands by mistake for its child's. Before Gloas the two cannot hold one hash.
+func (f *Feed) isStillWithoutChild(key auction.Key, root auction.Hash, watched roots) bool {
+	for rival, child := range watched {
+		if b := f.forks.find(child); rival.Bare() == key.Bare() && b.parent == root && b.isOrphaned() && f.isBeforeGloas(b) && f.isStillWithout(rival, child) {
+			return true
+		}
+	}
+	return false
 }
 
 // mayCarry reports whether a hash may be that of a block's own payload. One that was a parent for the block's slot is older.

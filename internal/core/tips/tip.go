@@ -54,13 +54,8 @@ func (t *Tip) abandons(key auction.Key) bool {
 	return t.on(key).Stance.IsAbandoned() || t.dropsRival(key) && !t.onParent(key, isLive)
 }
 
-// witnesses adds that a connected node bears that out.
-func (t *Tip) witnesses(key auction.Key) bool {
-	if w := t.on(key); w.Stance.IsAbandoned() {
-		return w.Elsewhere
-	}
-	return t.abandons(key) && t.onParent(key, func(w auction.Word) bool { return w.Elsewhere })
-}
+// witnesses adds that a connected node is without the auction's own block. That a rival has gone is only a reason not to serve it.
+func (t *Tip) witnesses(key auction.Key) bool { return t.abandons(key) && t.on(key).Elsewhere }
 
 // doubtsPayload reports whether a node may have dropped a parent that it built on, although the block is on its chain.
 func doubtsPayload(w auction.Word) bool {

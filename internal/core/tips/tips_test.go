@@ -213,3 +213,13 @@ func TestAPeerRemembersWhatAVoterNeverLearnedThatItAnnounced(t *testing.T) {
 func TestTipOfAStrangerIsIgnored(t *testing.T) {
 	assert.False(t, NewTable(members, 0).Merge(Tip{Voter: 99, Version: 1}, 0))
 }
+
+func TestARivalsGoingDoesNotProveThatABlockHasGone(t *testing.T) {
+	table, ancestor := started(0), key
+	ancestor.Attributes = auction.Hash{2}
+	for _, elsewhere := range []bool{false, true} {
+		table.Observe(saying(auction.Word{Key: key, Announced: true, Stance: auction.Orphaned, Elsewhere: true}, auction.Word{Key: ancestor, Elsewhere: elsewhere}), 0)
+		assert.Equal(t, Abandoned, table.Judge(ancestor, allFresh))
+		assert.Equal(t, elsewhere, table.IsStillGone(ancestor, allFresh))
+	}
+}

@@ -51,7 +51,7 @@ var feedMutants = []mutant{
 	},
 	{
 		"a word from before a restart calls no parent abandoned", Truthful, "tips/tip.go",
-		"return w.Elsewhere\n", "return true\n",
+		"t.abandons(key) && t.on(key).Elsewhere", "t.abandons(key)",
 	},
 	{
 		"an event from before a gap calls no payload abandoned", Truthful, "feeds/stance.go",
