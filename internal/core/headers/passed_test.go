@@ -19,3 +19,18 @@ func TestAQueryForPassedBidsLeavesOutPledges(t *testing.T) {
 		require.Equal(t, want, winner)
 	}
 }
+
+func TestAStreamIsNotSteppedDownWhileItsLeaderRaisesOnCollateral(t *testing.T) {
+	r := newRelay().at(start).refresh()
+	r.store(5, 0)
+	for i, pledged := range []bool{false, true, false} {
+		n := uint64(100 + i)
+		want := &auction.Bid{ID: auction.Hash{byte(n)}, Key: key, Rank: auction.Rank{Value: auction.Wei(n)}, Sequence: n, Pledged: pledged}
+		if r.gossip.Merge(want, 0, nil); pledged {
+			want = nil
+		}
+		got, answered := r.Snapshot().Winner(Query{Key: key.Bare(), Passed: true, Holds: true}, start)
+		require.True(t, answered)
+		require.Equal(t, want, got)
+	}
+}

@@ -72,6 +72,9 @@ func (v view) latest(q Query) *auction.Bid {
 	if q.Firm {
 		v.lanes = nil
 	} else if q.Passed {
+		if winner := v.latest(Query{}); q.Holds && winner != nil && winner.Pledged {
+			return nil
+		}
 		v.lanes = slices.DeleteFunc(slices.Clone(v.lanes), func(lane *register.Register) bool {
 			bid := lane.Winner(v.networkTime, v.now).Bid
 			return bid != nil && bid.Pledged
