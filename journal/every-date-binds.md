@@ -25,4 +25,4 @@ None of those was built.
 **Cost.** A proposer whose clock is about 200 ms slow, or whose request takes that long, is refused while bids rise. One whose clock is ahead waits that much longer, perhaps past its timeout.
 How many real proposers that touches was not measured. With 145 ms out and 5 back, one simulated relay also refused a date 150 ms old, since freshness counts from when its question left.
 
-A clock that is out by less than a one-way trip to its nearest voter still shifts that relay's deadlines, such as `close_at`. No exchange can tell it from a lopsided link.
+Deadlines [allow for such a clock](bugs/n-hidden-clock.md) in another way.

@@ -24,8 +24,8 @@ func (a *Admission) replace(offer *Offer) *auction.Refusal {
 	if refusal := a.whyShut(key); refusal != nil {
 		return refusal
 	}
-	if a.cameLate(key.Slot, a.Now) {
-		return pastClosing
+	if refusal := a.whyLate(key.Slot, a.Now); refusal != nil {
+		return refusal
 	}
 	refusal := a.config.Lanes.Take(lanes.Offer{Request: offer.Request, Key: key, Rank: offer.Rank, Sequence: offer.Sequence, Trusted: offer.Listed && offer.Authenticated})
 	if refusal == nil {

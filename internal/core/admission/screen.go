@@ -23,6 +23,7 @@ const (
 var (
 	slotClaimed = auction.Refuse(auction.AuctionClosed, "the proposer has signed a block for this slot")
 	pastClosing = auction.Refuse(auction.AuctionClosed, "the auction's closing time has passed")
+	nearClosing = auction.Refuse(auction.Unavailable, "the auction's closing time may have passed, as this relay's clock differs from the voters'")
 	attested    = auction.Refuse(auction.AuctionClosed, "by the relays' clocks, attestations are due")
 	unannounced = auction.Refuse(auction.UnknownParent, "no beacon node has announced this slot and parent")
 	misnamed    = auction.Refuse(auction.WrongAttributes, "the block is not built on the parent beacon root that the bid names")
@@ -46,8 +47,8 @@ func (a *Admission) Offer(offer Offer) {
 func (a *Admission) take(offer Offer, arrived time.Duration) {
 	offer.Key = a.place(&offer)
 	refusal := a.screen(&offer)
-	if refusal == nil && a.cameLate(offer.Key.Slot, arrived) {
-		refusal = pastClosing
+	if refusal == nil {
+		refusal = a.whyLate(offer.Key.Slot, arrived)
 	}
 	if refusal != nil {
 		a.refuseUnread(offer, arrived, refusal)
@@ -71,9 +72,17 @@ func (a *Admission) take(offer Offer, arrived time.Duration) {
 	}
 }
 
-func (a *Admission) cameLate(slot auction.Slot, arrived time.Duration) bool {
-	closeAt := a.config.CloseAt
-	return closeAt != nil && a.NetworkTime-(a.Now-arrived) > a.SlotStart(slot)+*closeAt
+func (a *Admission) whyLate(slot auction.Slot, arrived time.Duration) *auction.Refusal {
+	if a.config.CloseAt == nil {
+		return nil
+	}
+	switch closing := a.SlotStart(slot) + *a.config.CloseAt + a.Now - arrived; {
+	case a.EarliestTime() > closing:
+		return pastClosing
+	case a.LatestTime() > closing:
+		return nearClosing
+	}
+	return nil
 }
 
 func (a *Admission) place(offer *Offer) auction.Key {

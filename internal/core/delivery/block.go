@@ -222,7 +222,7 @@ func (d *Deliverer) release(b *block) *auction.Refusal {
 		return nil
 	}
 	claimed, refusal := d.claimSlot(b)
-	if claimed && settled && d.Due(d.Now+d.untilStart(b.Key.Slot)) {
+	if claimed && settled && d.Due(d.Now+d.SlotStart(b.Key.Slot)-d.EarliestTime()) {
 		return d.publish(b)
 	}
 	return refusal

@@ -51,7 +51,7 @@ func (d *Deliverer) releaseBy(b *SignedBlock) time.Duration {
 	}
 }
 
-func (d *Deliverer) mayRelease(b *SignedBlock) bool { return d.NetworkTime < d.releaseBy(b) }
+func (d *Deliverer) mayRelease(b *SignedBlock) bool { return d.LatestTime() < d.releaseBy(b) }
 
 func (d *Deliverer) needsSupport(b *block) bool {
 	useful := !d.hasEnvelope(b.Key.Slot) || d.awaitsEnvelope(b.Key.Slot)

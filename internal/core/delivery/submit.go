@@ -81,7 +81,7 @@ func (d *Deliverer) advanceSubmission(s *submission) (finished bool) {
 	}
 	// Whoever asked may not have known of a rival.
 	barred := !s.job.alone() && !s.job.Supported && d.awaitsVotes(s.job.turn(), s.job.Root)
-	allowed := d.NetworkTime < s.job.By && !barred
+	allowed := d.LatestTime() < s.job.By && !barred
 	if !allowed && s.underWay <= 0 {
 		// Those who asked hear that nothing was done, and may ask again with a later time.
 		d.answer(s, s.job.news(auction.Unreachable, ""))

@@ -77,6 +77,7 @@ type Gossip struct {
 
 // New returns a relay's gossip, which is fresh for nothing. It feeds the clock with samples.
 func New(h *host.Host, w *window.Window, clock *netclock.Clock, parts Parts) *Gossip {
+	h.TimeDoubt = clock.Doubt
 	g := &Gossip{
 		host: h, window: w, clock: clock, parts: parts, raisedAt: freshness.Never, burstUntil: freshness.Never,
 		hurriedAt: freshness.Never, wantedAt: freshness.Never,

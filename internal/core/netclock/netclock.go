@@ -3,6 +3,7 @@
 //
 // An exchange does not show how its round trip was split, so it gives only a range for the peer's clock.
 // A relay leaves its own wall clock only when the ranges speak against it. So no link can move a right clock among right clocks.
+// They may then hide a wrong one, so a deadline that must not be crossed also allows for Doubt.
 package netclock
 
 import (
@@ -23,6 +24,8 @@ const (
 	reviseEvery     = 50 * time.Millisecond
 	// Two halves of the voters that are further apart than tieBeyond cannot both be right.
 	tieBeyond = 50 * time.Millisecond
+	// maxDoubt is more than the longest even link, of 180 ms there and back, can hide.
+	maxDoubt = 100 * time.Millisecond
 )
 
 // sample is a peer's wall clock, held as an offset from the local monotonic
@@ -52,6 +55,7 @@ type Clock struct {
 	voter     bool
 	samples   []sample
 	median    time.Duration
+	doubt     time.Duration
 	revisedAt time.Duration
 	known     bool
 	// expected settles a tie between two halves of the voters. It is the last median that
@@ -134,6 +138,36 @@ func (c *Clock) revise(now, own time.Duration) {
 		c.guide = nil
 	}
 	c.median, c.revisedAt, c.known = c.estimate(own), now, true
+	c.doubt = min(max(c.otherReading(own)-c.median, -maxDoubt), maxDoubt)
+	if c.doubt.Abs() <= trustWithin {
+		c.doubt = 0
+	}
+}
+
+// Doubt returns how much later than Now it is, or earlier, if the links are even and it is a clock that misleads.
+func (c *Clock) Doubt() time.Duration { return c.doubt }
+
+func (c *Clock) otherReading(own time.Duration) time.Duration {
+	switch {
+	case len(c.samples) == 0:
+		return own
+	case c.voter:
+		lower, upper := c.middle(own)
+		return min(max(c.median, lower), upper)
+	case c.median != own && (own-c.median).Abs() <= maxDoubt:
+		return own // its source may have kept a wrong clock
+	}
+	return c.bestSource().offset
+}
+
+// middle returns the two middle clocks, or the one twice, if every link is even.
+func (c *Clock) middle(own time.Duration) (lower, upper time.Duration) {
+	offsets := append(make([]time.Duration, 0, len(c.samples)+1), own)
+	for _, s := range c.samples {
+		offsets = append(offsets, s.offset)
+	}
+	slices.Sort(offsets)
+	return offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
 }
 
 func (c *Clock) estimate(own time.Duration) time.Duration {
@@ -150,13 +184,7 @@ func (c *Clock) estimate(own time.Duration) time.Duration {
 		c.settled, c.expected = true, &own
 		return own
 	}
-	offsets := make([]time.Duration, 0, len(c.samples)+1)
-	for _, s := range c.samples {
-		offsets = append(offsets, s.offset)
-	}
-	offsets = append(offsets, own)
-	slices.Sort(offsets)
-	lower, median := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
+	lower, median := c.middle(own)
 	expected, isTie := *cmp.Or(c.expected, &own), median-lower > tieBeyond
 	if isTie && c.guide != nil {
 		expected = c.guide.offset

@@ -177,3 +177,19 @@ func TestNearPeersCorrectAClockThatFarOnesAllow(t *testing.T) {
 	exchange(c, 7, 0, ms, ms)
 	assert.Equal(t, now, c.Now(now, now+60*ms))
 }
+
+func TestAClockThatTheLinksHideIsDoubted(t *testing.T) {
+	for _, ahead := range []time.Duration{-70 * ms, 0, 70 * ms} {
+		for _, voter := range []bool{true, false} {
+			c := New(voter)
+			for peer := range roster.RelayID(4) {
+				exchange(c, peer, 0, 80*ms, 80*ms)
+			}
+			assert.Equal(t, now+ahead, c.Now(now, now+ahead))
+			assert.Equal(t, -ahead, c.Doubt())
+		}
+		follower := hearing(false, ahead)
+		assert.Equal(t, now+ahead, follower.Now(now, now))
+		assert.Equal(t, -ahead, follower.Doubt(), "by a follower of that voter")
+	}
+}

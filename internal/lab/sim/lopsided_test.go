@@ -45,11 +45,7 @@ func TestOneWinnerWhereExchangesSayLittleOfTheTime(t *testing.T) {
 		for seed, ahead := range []time.Duration{-280 * ms, -150 * ms, 0, 50 * ms, 150 * ms} {
 			t.Run(fmt.Sprint(name, ", dates ", ahead, " ahead"), func(t *testing.T) {
 				t.Parallel()
-				sh := shape{slotDuration: 12 * time.Second, linkPercent: 100}
-				for _, site := range []roster.Region{usEast, euWest, tokyo} {
-					sh.regions = append(sh.regions, region{site: int(site), voters: 1, followers: 1})
-				}
-				s := story{newWorld(sh, newDice(uint64(seed)), Trace{}), t}
+				s := story{newWorld(farApart(), newDice(uint64(seed)), Trace{}), t}
 				mislead(s)
 				s.startAll()
 				s.runUntil(0)
@@ -70,4 +66,29 @@ func TestOneWinnerWhereExchangesSayLittleOfTheTime(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAFastClockThatTheLinksHideReleasesNothingEarly(t *testing.T) {
+	tellOn(t, farApart(), func(s story) {
+		fast := s.voters(2)[0]
+		fast.skew = 65 * ms
+		signed := s.sign(s.save(s.open(1), 1, usEast))
+		s.runUntil(s.slotStart(1) - 600*ms)
+		for _, r := range s.list(in(2)) {
+			s.deliver(signed, r, false)
+		}
+		s.runUntil(s.slotStart(1) - 5*ms)
+		assert.Zero(t, signed.publications)
+		s.runFor(time.Second)
+		assert.True(t, signed.broadcast)
+	})
+}
+
+// farApart has no voter near enough to another to expose a clock that is 65 ms out.
+func farApart() shape {
+	sh := shape{slotDuration: 12 * time.Second, linkPercent: 100}
+	for _, site := range []roster.Region{usEast, euWest, tokyo} {
+		sh.regions = append(sh.regions, region{site: int(site), voters: 1, followers: 1})
+	}
+	return sh
 }

@@ -1,0 +1,28 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+func TestNoBidIsTakenOnceTheClosingTimeMayHavePassed(t *testing.T) {
+	for _, c := range []struct {
+		left, doubt time.Duration
+		want        auction.Code
+	}{
+		{40 * ms, 0, ""},
+		{80 * ms, 70 * ms, ""},
+		{40 * ms, 70 * ms, auction.Unavailable},
+		{-40 * ms, -70 * ms, auction.Unavailable},
+		{-40 * ms, 70 * ms, auction.AuctionClosed},
+	} {
+		r := newRelay()
+		r.config.CloseAt, r.TimeDoubt = new(c.left-r.SlotStart(onSale.Slot)), func() time.Duration { return c.doubt }
+		request := r.offer(listed(1), 5)
+		assert.Equal(t, c.want, r.refusals[request], "%+v", c)
+	}
+}
