@@ -157,7 +157,7 @@ func (c *rosterApproveCmd) Run(ctx context.Context) error {
 	} else if err := file.CanReplace(head); err != nil && file.Fingerprint != head.Listing().Fingerprint && !returns {
 		return fmt.Errorf("%s cannot follow version %d, as %w\nMake it again from what `tollgate roster show` prints", c.Proposal, head.Version, err)
 	}
-	text, err := next.Marshal()
+	text, err := latestEdit(next, c.Proposal, settings.Roster)
 	if err != nil {
 		return err
 	}
@@ -168,6 +168,26 @@ func (c *rosterApproveCmd) Run(ctx context.Context) error {
 		fmt.Printf("This relay approves version %d (%v) until slot %d. Watch `tollgate status`.\n", next.Version, next.Fingerprint(), now.ApprovesUntil)
 	}
 	return err
+}
+
+// latestEdit returns a proposal's text, or that of its installed copy if that has been edited since. A renewal must undo no edit.
+func latestEdit(proposal *config.Roster, from, installed string) ([]byte, error) {
+	text, err := proposal.Marshal()
+	if err != nil || isInstalled(installed, text) || !modified(installed).After(modified(from)) {
+		return text, err
+	}
+	if edited, err := config.LoadRoster(installed); err == nil && edited.Fingerprint() == proposal.Fingerprint() {
+		fmt.Fprintf(os.Stderr, "%s is this roster with later edits, which stay. To undo them, copy %s over it.\n", installed, from)
+		return edited.Marshal()
+	}
+	return text, nil
+}
+
+func modified(path string) (at time.Time) {
+	if info, err := os.Stat(path); err == nil {
+		at = info.ModTime()
+	}
+	return at
 }
 
 type rosterWithdrawCmd struct{ memberFlags }

@@ -81,3 +81,19 @@ func TestANetworkIsNotFoundedAgainOnAProposalByDefault(t *testing.T) {
 	writeRoster(t, "roster.toml", 2, "abd")
 	require.ErrorContains(t, new(rosterRefoundCmd).Run(), "saw take over is version 1")
 }
+
+func TestRenewingAnApprovalUndoesNoEdit(t *testing.T) {
+	for age, address := range map[time.Duration]string{time.Hour: "moved:1", -time.Hour: "b:1"} {
+		atRelayA(t, "abc")
+		edited := writeRoster(t, "next.toml", 1, "abc")
+		edited.Relays[1].Address = "moved:1"
+		text, err := edited.Marshal()
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile("roster.toml", text, 0o600))
+		require.NoError(t, os.Chtimes("next.toml", time.Time{}, time.Now().Add(-age)))
+		require.NoError(t, approve(t, "next.toml"))
+		installed, err := config.LoadRoster("roster.toml")
+		require.NoError(t, err)
+		require.Equal(t, address, installed.Relays[1].Address)
+	}
+}

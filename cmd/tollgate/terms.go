@@ -12,6 +12,9 @@ import (
 	"strings"
 	"unicode"
 
+	encodings "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/records/preferences"
@@ -91,6 +94,9 @@ type parsable[T any] interface {
 
 func readList[T any, P parsable[T]](path string) ([]T, error) {
 	text, err := os.ReadFile(path)
+	if err == nil {
+		text, _, err = transform.Bytes(encodings.BOMOverride(transform.Nop), text)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -99,9 +105,11 @@ func readList[T any, P parsable[T]](path string) ([]T, error) {
 
 // parseList reads hex values between any spaces, commas, quotes and brackets. A # starts a comment.
 func parseList[T any, P parsable[T]](name, text string) (list []T, _ error) {
+	unclosed := 0
 	isGap := func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(",\"[]\ufeff", r) }
 	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
 		line, _, _ = strings.Cut(line, "#")
+		unclosed += strings.Count(line, "[") - strings.Count(line, "]")
 		for word := range strings.FieldsFuncSeq(line, isGap) {
 			var value T
 			if err := P(&value).UnmarshalText([]byte(word)); err != nil {
@@ -109,6 +117,9 @@ func parseList[T any, P parsable[T]](name, text string) (list []T, _ error) {
 			}
 			list = append(list, value)
 		}
+	}
+	if unclosed != 0 {
+		return nil, fmt.Errorf("%s has a bracket with no match: it may have been cut short", name)
 	}
 	if len(list) == 0 {
 		return nil, fmt.Errorf("%s lists nothing", name)

@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,6 +30,22 @@ func TestAListIsReadHoweverItWasSaved(t *testing.T) {
 	}
 	_, err = parseList[config.Address]("list", "[]")
 	require.ErrorContains(t, err, "lists nothing")
+}
+
+func TestAnArrayThatWasCutShortIsRefused(t *testing.T) {
+	_, err := parseList[config.Address]("list", fmt.Sprintf("[%q,", config.Address{1}))
+	require.ErrorContains(t, err, "cut short")
+}
+
+func TestAListInUTF16IsRead(t *testing.T) {
+	want, path, text := config.Address{1}, filepath.Join(t.TempDir(), "list"), []byte{0xff, 0xfe}
+	for _, letter := range []byte(want.String() + "\r\n") {
+		text = append(text, letter, 0)
+	}
+	require.NoError(t, os.WriteFile(path, text, 0o600))
+	list, err := readList[config.Address](path)
+	require.NoError(t, err)
+	require.Equal(t, []config.Address{want}, list)
 }
 
 func FuzzParseList(f *testing.F) {

@@ -54,3 +54,5 @@ Only slots near the present are kept, since the next run has no pace, and one no
 
 **On running relays.** `experiments/scenarios/gloas-blackouts.toml` with seed 4401 restarts all five relays in four of nine slots, under 826 bids. Three of those four were sold. In slot 4 the nodes turned to another parent during the outage.
 Its 76 bids got `unknown_parent` and the slot went unsold, so the run fails the rule that a quorum takes bids. The old parent was not served, and no saved bid was lost.
+
+**It is listed as an open bug.** Computing withdrawals from a node's state, or replaying events that are recorded beside each node, has not been built.

@@ -29,3 +29,5 @@ the current auction had still not opened three slots on, where today it has. Clo
 
 No rule can serve in both runs of either pair. A relay that starts and finds clocks and nodes an hour on is in the first case, or has been down for an hour. One that finds its nodes ahead of the clocks is in the second, or has nodes that leapt.
 Only a window that can move back would end the need to choose, and votes and claims rest on its never doing so.
+
+**It is listed as an open bug.** The doubt has no cure, but the lasting outage may. Asking the operator before a long leap from the slot on disk has not been built, as a quorum must restart by itself after a long outage.

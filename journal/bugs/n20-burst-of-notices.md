@@ -21,3 +21,5 @@ A bid's deadline counts from the relay's freshness, so the better bid fell due b
 **What no fix removes.** A relay that is 400 ms behind on notices must refuse, since one may ban the winner. Some burst always takes that long to fetch.
 
 **Not built.** Freshness for bids could advance on a partial page. At 32 KiB a round trip, 3,000 notices would still have taken over 400 ms on most links.
+
+**It is listed as an open bug.** Pacing the writes of decisions below what gossip carries has not been built.

@@ -24,6 +24,7 @@ func TestSettingsThatMeanSomethingElseAreRefused(t *testing.T) {
 		"retention = '90d'\nRetention = '1h'":      `relay.toml:4: retention: is also set as "Retention"`,
 		`trusted_proxies = ["0.0.0.0/0"]`:          `would let every client choose its own address`,
 		`trusted_proxies = ["lb.internal"]`:        `"lb.internal" is not an IP address or network`,
+		`data_dir = "/srv/$USER/data"`:             `data_dir: "/srv/$USER/data" is not expanded`,
 		`data_dir = "~/data"`:                      `relay.toml:3: data_dir: "~/data" is not expanded`,
 		`key_file = "$HOME/keys.toml"`:             `relay.toml:3: key_file: "$HOME/keys.toml" is not expanded`,
 	} {

@@ -119,6 +119,10 @@ func (f *File) Written(key string) string {
 
 // Resolve makes the relative path at a key count from the file's own folder.
 func (f *File) Resolve(key string, path *string) {
+	// One that exists may hold the data of a release that took it as written.
+	if _, err := os.Stat(*path); filepath.IsAbs(*path) && errors.Is(err, os.ErrNotExist) {
+		f.Require(!strings.Contains(*path, "$"), key, "%q is not expanded as a shell would: write the whole path, or create it if that is its name", *path)
+	}
 	if *path == "" || filepath.IsAbs(*path) {
 		return
 	}
