@@ -1,12 +1,15 @@
-# X11: a delivered block has no row if no node shows it within two slots (open)
+# X11: a delivered block had no row if no node showed it within two slots (partly fixed)
 
-**Found by** a reader of the project's records (a model). It is what [an earlier fix](n-row-after-kill.md) left.
+**Found by** a reader of the project's records (a model). It is what [an earlier fix](n-row-after-kill.md) left, and only the simulator has shown it.
 
-**How it shows.** A relay dies just after its node has broadcast a block, and every voter's node is then down for two slots. The block is never listed as delivered.
-It also took only the death if every node was Grandine, and such a network [now sells nothing](d13-late-payloads.md) before Gloas.
+**How it showed.** A relay died just after its node had broadcast a block, and every voter's node was then down for two slots. The block was never listed as delivered.
+The death alone did it if every node was Grandine, and such a network [now sells nothing](d13-late-payloads.md) before Gloas.
 
-**Cause.** Voters follow a claim only until its trial lapses, and keep claims only for the slots in the window.
+**Cause.** Voters followed a claim only until its trial lapsed, and kept claims only for the slots in the window.
 
-**To try.** Store the sales whose trials lapse with no node's answer, and look them up by root once a node works. The chain alone will not do, as another relay may have sold the same block.
+**Fix.** A voter keeps each sale that leaves the window with no row. Once its node works, it asks for the block three times, a slot apart. The chain alone would not do, as another relay may have sold the same block.
 
-**Test.** `TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver` is expected to fail.
+**Test.** `TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver`.
+
+**Still open.** Claims are not synced, so the row is lost if every voter's machine also loses power before a node is back. A sync would put a quorum's disks on the proposer's path.
+`TestABlockIsRecordedThoughEveryMachineLosesPowerAsItIsPublished` is expected to fail.

@@ -56,6 +56,7 @@ type Deliverer struct {
 	readBacks   []*readBack
 	recordings  []*recording
 	submissions []*submission
+	unrecorded  []*unrecorded
 }
 
 // slotState is what a relay remembers of a slot while that is in the window.
@@ -93,6 +94,7 @@ func (d *Deliverer) slot(slot auction.Slot) *slotState {
 
 // Forget drops the slots that have left the window.
 func (d *Deliverer) Forget() {
+	d.keepUnrecorded()
 	maps.DeleteFunc(d.slots, func(slot auction.Slot, _ *slotState) bool { return slot < d.window.Oldest() })
 	d.forgetHistory()
 }
@@ -105,6 +107,7 @@ func (d *Deliverer) Tasks() int {
 // Tick takes every task as far as it can go. Each event that bears on one ends with it.
 func (d *Deliverer) Tick() {
 	d.followSales()
+	d.unrecorded = slices.DeleteFunc(d.unrecorded, d.lookAgain)
 	d.blocks = slices.DeleteFunc(d.blocks, d.advanceBlock)
 	d.readBacks = slices.DeleteFunc(d.readBacks, d.advanceReadBack)
 	d.recordings = slices.DeleteFunc(d.recordings, d.advanceRecording)

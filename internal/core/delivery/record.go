@@ -63,9 +63,10 @@ func (d *Deliverer) record(t turn, bid *auction.Bid, s *search, worth auction.Sp
 	d.recordings = append(d.recordings, &recording{search: s, worth: worth, startedAt: d.Now})
 }
 
-func (d *Deliverer) recordUnlessDone(t turn, sale message.Sale) {
+// standIn records a sale unless it has a row.
+func (d *Deliverer) standIn(sale message.Sale) {
 	s := d.searchFor(sale)
-	d.editClaim(t).recorded, d.recordings = true, append(d.recordings, &recording{search: s, worth: sale.Worth, startedAt: d.Now, standIn: true})
+	d.recordings = append(d.recordings, &recording{search: s, worth: sale.Worth, startedAt: d.Now, standIn: true})
 	d.Send(host.Direct(d.Self.ID), &s.question)
 }
 

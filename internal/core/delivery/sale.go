@@ -94,7 +94,8 @@ func (d *Deliverer) followSale(t turn, c *claim, s *sale) (settled bool) {
 	case published && !d.Due(max(c.publishedAt, c.importedAt)+salePatience):
 		return false
 	default:
-		d.recordUnlessDone(t, s.Sale)
+		c.recorded = true
+		d.standIn(s.Sale)
 	}
 	return true
 }

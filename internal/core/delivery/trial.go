@@ -115,6 +115,11 @@ func (d *Deliverer) accuse(t turn, s *sale) []*auction.Bid {
 
 // Examined reports how an Examine went.
 func (d *Deliverer) Examined(job Examine, verdict auction.Verdict) {
+	if job.Slot < d.window.Oldest() {
+		d.examinedLate(job.Root, verdict)
+		d.Tick()
+		return
+	}
 	t := turn{job.Slot, job.Proposer}
 	for _, s := range d.claimOf(t).salesOf(job.Root) {
 		s.shown = s.shown || verdict == auction.Broadcast

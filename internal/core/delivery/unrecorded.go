@@ -1,0 +1,58 @@
+package delivery
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
+
+// lastLooks is how often a working node is asked for a block whose slot has left the window.
+const lastLooks = 3
+
+// unrecorded is a sale that left the window with no row. The nodes that would have shown its block may all have been down.
+type unrecorded struct {
+	message.Sale
+	published bool
+	looks     int
+	nextLook  time.Duration
+}
+
+// keepUnrecorded comes before slots are dropped.
+func (d *Deliverer) keepUnrecorded() {
+	for slot, state := range d.slots {
+		for _, c := range state.claims {
+			for _, s := range c.sales {
+				if slot < d.window.Oldest() && d.Self.Voter && !c.recorded {
+					d.unrecorded = append(d.unrecorded, &unrecorded{Sale: s.Sale, published: c.isPublished(s.Root), nextLook: d.After(0)})
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(d.unrecorded, func(a, b *unrecorded) int {
+		return cmp.Or(cmp.Compare(a.Key.Slot, b.Key.Slot), slices.Compare(a.Root[:], b.Root[:]), a.Key.Compare(b.Key))
+	})
+}
+
+func (d *Deliverer) lookAgain(u *unrecorded) (over bool) {
+	if !d.node.FeedConnected() || !d.Due(u.nextLook) {
+		return false
+	}
+	if u.looks++; u.looks <= lastLooks {
+		d.Emit(Examine{Slot: u.Key.Slot, Root: u.Root, Final: true})
+		u.nextLook = d.After(d.SlotDuration)
+	}
+	return u.looks > lastLooks
+}
+
+func (d *Deliverer) examinedLate(root auction.Hash, verdict auction.Verdict) {
+	d.unrecorded = slices.DeleteFunc(d.unrecorded, func(u *unrecorded) bool {
+		delivered := u.Root == root && (verdict == auction.Broadcast || u.published && verdict.IsImported())
+		if delivered {
+			d.standIn(u.Sale)
+		}
+		return delivered
+	})
+}
