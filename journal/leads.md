@@ -19,7 +19,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 - A header request that waits for the tables asks again with its first date, which may by then be too old. That may explain the early Gloas refusals above.
 - Relays rely on three calls that the Beacon API has deprecated: the `head` event, v1 of `node/version`, and `GET blinded_blocks`. Lighthouse 9 sends `head` only as it imports a block.
 - A pause makes the cores count as full for 3 s, which may delay a large bid's retry by 2 s.
-- A slot's story may say `delivered` for a block that never became any node's head, if the next slot builds on a late block that was never one of this slot's parents.
 
 ## Explained
 
