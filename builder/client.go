@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 )
 
@@ -134,15 +135,28 @@ func (c *Client) await(ctx context.Context, bid *Bid, produce producer) (Answer,
 
 func (c *Client) sendBid(bid *Bid, produce producer, answered func(Answer, error)) error {
 	offered := stream.Bid{SignedTrace: bid.Trace[:], RootSigned: bid.RootSigned, Trustless: bid.Trustless, Sequence: bid.Sequence, MakesDeltas: c.terms.Deltas}
-	// Only a listed builder, which may replace its bids, can have collateral.
-	if offered.Pessimistic = bid.Pessimistic && c.terms.Pessimistic; offered.Pessimistic != bid.Pessimistic && c.terms.Replacing {
-		go answered(Answer{Unavailable, "this relay might serve a pessimistic bid before its simulation, until it is upgraded"}, nil)
+	if refusal := c.whyNotSend(bid); refusal != nil {
+		go answered(Answer(*refusal), nil)
 		return nil
 	}
+	offered.Pessimistic = bid.Pessimistic && c.terms.Pessimistic
 	if c.terms.Roots {
 		offered.ParentRoot = bid.ParentRoot
 	}
 	return c.send(offered.Record(), bid.Trace.Slot(), produce, answered)
+}
+
+// whyNotSend refuses a bid that the relay would misread.
+func (c *Client) whyNotSend(bid *Bid) *auction.Refusal {
+	switch t := c.terms; {
+	case bid.Sequence != 0 && !t.Replacing:
+		return auction.Refuse(auction.NoCancellations, "the relay does not let this builder replace its bids")
+	case bid.RootSigned && !t.Roots:
+		return auction.Refuse(Unavailable, "this relay takes no trace that names its beacon root, until it is upgraded")
+	case bid.Pessimistic && !t.Pessimistic && t.Replacing: // only a listed builder can have collateral
+		return auction.Refuse(Unavailable, "this relay might serve a pessimistic bid before its simulation, until it is upgraded")
+	}
+	return nil
 }
 
 // send numbers a bid or a blob, and queues it.

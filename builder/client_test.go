@@ -149,3 +149,14 @@ func TestAPessimisticBidGoesToNoRelayThatMightPledgeIt(t *testing.T) {
 		require.Equal(t, want, (<-answers).Code, terms)
 	}
 }
+
+func TestABidThatNeedsMoreThanTheTermsIsNotSent(t *testing.T) {
+	client := dialScripted(t, func(conn *stream.Conn, record stream.Record) error {
+		return conn.Queue(stream.Answer{Code: builder.Saved}.Record(record.ID))
+	})
+	for want, bid := range map[builder.Code]builder.Bid{"cancellations_disabled": {Sequence: 1}, builder.Unavailable: {ParentRoot: builder.Hash{1}, RootSigned: true}} {
+		answer, err := client.SubmitBid(t.Context(), bid)
+		require.NoError(t, err)
+		assert.Equal(t, want, answer.Code)
+	}
+}

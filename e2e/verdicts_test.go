@@ -39,6 +39,10 @@ func TestABuilderLearnsWhyItsBidLostOrThatNobodyCanTell(t *testing.T) {
 	n.insist(t, euNorth, bidsPath, sszType, posted.SSZ()).requireRefusal(t, auction.Outbid)
 	n.insist(t, euNorth, bidsPath, sszType, forgery).requireRefusal(t, auction.Outbid)
 	n.propose(t, tokyo, parent, n.header(t, tokyo, parent))
+	sleepUntil(n.eth.SlotStart(slot).Add(n.eth.AttestationsDue(slot) * 7 / 8)) // headers are over, and blocks are not
+	early, err := builder.Dialer{}.Verdicts(t.Context(), relays[tokyo].URL, firstBuilder, slot, streamed.Trace.BlockHash)
+	require.NoError(t, err)
+	require.True(t, early.Bids[len(early.Bids)-1].Ranked)
 	sleepUntil(n.eth.SlotStart(slot).Add(n.eth.SlotDuration / 2))
 
 	path := func(block auction.Hash) string { return fmt.Sprintf("%s/%d/%s", stream.VerdictsPath, slot, block) }

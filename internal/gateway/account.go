@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -27,15 +28,17 @@ type account struct {
 	earlyReads spareTime
 	// rootChecks hash the blocks that are called outbid, and have named no root.
 	rootChecks spareTime
-	inService  atomic.Pointer[inService]
-	sequences  sequences
-	// lastSequence is that of the last replaceable bid to be sent.
-	lastSequence atomic.Uint64
-	cache        *hydration.Cache
+	// hashing has a place for each check that cannot be done without.
+	hashing   chan struct{}
+	inService atomic.Pointer[inService]
+	// latest is the last replaceable bid to be sent.
+	latest atomic.Pointer[step]
+	cache  *hydration.Cache
 }
 
 func newAccount(login Login, config *Config, m *metrics) (*account, error) {
 	a := &account{builder: login.Builder(), firmBids: login.FirmBids, sendTo: config.SendTo, cache: hydration.NewCache(cacheBytes)}
+	a.hashing = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 	for _, relayURL := range config.Relays {
 		l, err := newLink(relayURL, login, config, m)
 		if err != nil {
@@ -73,14 +76,19 @@ func (a *account) await(ctx context.Context) (*stream, error) {
 	return open[0], nil
 }
 
-// awaitStreams returns at least one stream, or an error.
+// awaitStreams returns at least one stream, or an error. A login's refusal counts only if it was tried since the call.
 func (a *account) awaitStreams(ctx context.Context) ([]*stream, error) {
 	const poll = 10 * time.Millisecond
-	for deadline := time.Now().Add(outageLimit); ; {
+	for start := time.Now(); ; {
 		if open := a.streams(); len(open) > 0 {
 			return open, nil
 		}
-		if refusal := a.whyDown(); refusal.Code != auction.Unavailable || time.Now().After(deadline) || !wait.For(ctx, poll) {
+		fresh := slices.ContainsFunc(a.links, func(l *link) bool { return l.want(start) })
+		refusal, limit := a.whyDown(), outageLimit
+		if !fresh && refusal.Code != auction.Unavailable {
+			refusal, limit = errNoAnswer, dialTimeout
+		}
+		if refusal.Code != auction.Unavailable || time.Since(start) > limit || !wait.For(ctx, poll) {
 			return nil, refusal
 		}
 	}

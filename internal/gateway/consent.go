@@ -43,3 +43,10 @@ func (g *Gateway) consents(ctx context.Context, a *account, open []*stream) (boo
 	a.inService.Store(&inService{serving, time.Now()})
 	return listsConsent(serving), nil
 }
+
+func (g *Gateway) askStatus(l *link) error {
+	ctx, cancel := context.WithTimeout(context.Background(), inServiceFor)
+	defer cancel()
+	_, err := g.get(ctx, ctx, l.name+statusPath, "")
+	return err
+}

@@ -27,7 +27,7 @@ var cannotWin = []auction.Code{auction.Outbid, auction.Malformed, auction.BadSig
 type flight struct {
 	account  *account
 	bid      builder.Bid
-	inHand   func() bool
+	offer    *offer
 	outcomes chan outcome
 	tried    []*stream
 	// awaited are those tried that have neither answered nor been given up.
@@ -53,11 +53,11 @@ type outcome struct {
 
 // forward offers a bid to the best relays, and to the next for each that fails. It returns
 // nil as soon as one has saved it. A refusal waits for the other relays, which may yet save it.
-func (a *account) forward(ctx context.Context, bid builder.Bid, inHand func() bool) error {
+func (a *account) forward(ctx context.Context, bid builder.Bid, o *offer) error {
 	// Each link may be tried on two streams, and no outcome may block the stream that brings it.
-	f := &flight{account: a, bid: bid, inHand: inHand, outcomes: make(chan outcome, 2*len(a.links))}
+	f := &flight{account: a, bid: bid, offer: o, outcomes: make(chan outcome, 2*len(a.links))}
 	if bid.Sequence != 0 {
-		a.lastSequence.Store(bid.Sequence)
+		a.latest.Store(&step{o.trace.Key(), o.sequence})
 	}
 	err := f.fly(ctx)
 	if err != nil && !errors.Is(err, errStored) {
@@ -83,11 +83,13 @@ func (f *flight) fly(ctx context.Context) error {
 			} else if o.answer.Code == builder.Stored {
 				return errStored
 			}
-			f.doubtOutbid(&o)
+			if err := f.doubtOutbid(&o); err != nil {
+				return err
+			}
 			f.refused(o)
 		case <-checks.C:
 			f.leaveSilent()
-			if f.bid.Sequence == 0 || f.bid.Sequence >= a.lastSequence.Load() { // one that has been replaced is no use elsewhere
+			if !f.offer.isReplaced() { // one that has been replaced is no use elsewhere
 				f.hedge()
 			}
 		case <-giveUp:
@@ -97,9 +99,16 @@ func (f *flight) fly(ctx context.Context) error {
 		}
 	}
 	if f.refusal == nil {
-		return a.whyDown()
+		return f.whyUntried()
 	}
 	return f.refusal
+}
+
+func (f *flight) whyUntried() error {
+	if len(f.account.streams()) > 0 {
+		return auction.Refuse(auction.Unavailable, "the builder's terms changed while the bid was on its way")
+	}
+	return f.account.whyDown()
 }
 
 // end returns the builder's refusal. Only unavailable warns that the bid may be saved, and may yet win.
@@ -134,7 +143,7 @@ func (f *flight) bidFor(s *stream) builder.Bid {
 // tryNext offers an undecided bid on the best stream that has not had it, and reports whether it did.
 func (f *flight) tryNext() bool {
 	open := slices.DeleteFunc(f.account.streams(), func(s *stream) bool {
-		return slices.Contains(f.tried, s) || len(f.awaited) > 0 && errors.Is(s.trouble(), errSilent)
+		return slices.Contains(f.tried, s) || !f.offer.suits(s) || len(f.awaited) > 0 && errors.Is(s.trouble(), errSilent)
 	})
 	if f.isDecided() || len(open) == 0 || len(f.tried) == cap(f.outcomes) {
 		return false

@@ -96,6 +96,9 @@ func New(config Config) (*Gateway, error) {
 		if err != nil {
 			return nil, err
 		}
+		for _, l := range a.links {
+			l.status = func() error { return g.askStatus(l) }
+		}
 		g.accounts = append(g.accounts, a)
 	}
 	g.mux.Route(http.MethodPost, wholebody.Path, g.submitBlock)

@@ -32,10 +32,14 @@ type link struct {
 	dialTCP   dialFunc
 	log       *slog.Logger
 	counters  linkCounters
+	// status asks the relay whether it is in service.
+	status func() error
 
 	mu   sync.Mutex
 	open *stream
 	err  error // why there is none
+	// failedFrom is when the attempt that failed last began, and wantedAt when a bid last found no stream.
+	failedFrom, wantedAt time.Time
 }
 
 func newLink(relayURL string, login Login, config *Config, m *metrics) (*link, error) {
@@ -68,25 +72,51 @@ func (l *link) current() (*stream, error) {
 	return l.open, l.err
 }
 
-func (l *link) set(open *stream, err error) {
+func (l *link) set(open *stream) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.open, l.err = open, err
+	l.open, l.err = open, nil
+}
+
+func (l *link) fail(started time.Time, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.open, l.err, l.failedFrom = nil, err, started
+}
+
+// want asks for a new attempt, unless one that began since some moment has failed. It reports whether one has.
+func (l *link) want(since time.Time) (failed bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if since.After(l.wantedAt) {
+		l.wantedAt = since
+	}
+	return l.failedFrom.After(since)
+}
+
+func (l *link) isWanted() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.failedFrom.After(l.wantedAt)
 }
 
 func (l *link) run(ctx context.Context) {
 	for {
 		started, pause := time.Now(), redialEvery
 		err := l.connect(ctx)
-		l.set(nil, err)
+		l.fail(started, err)
 		if refusal, refused := errors.AsType[*builder.RefusedError](err); refused && refusal.Code != auction.Unavailable {
 			pause = redialRefusedEvery
 		}
 		if ctx.Err() == nil {
 			l.log.Warn("no stream to a relay", "error", err)
 		}
-		if !wait.Until(ctx, started.Add(pause)) {
-			return
+		for waited := redialEvery; ; waited += redialEvery {
+			if !wait.Until(ctx, started.Add(waited)) {
+				return
+			} else if waited >= pause || l.isWanted() {
+				break
+			}
 		}
 	}
 }
@@ -109,7 +139,7 @@ func (l *link) connect(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.set(s, nil)
+	l.set(s)
 	l.log.Info("connected to a relay", "terms", client.Terms().String())
 	select {
 	case <-client.Done():

@@ -18,6 +18,8 @@ type offer struct {
 	// sequence is zero for a firm bid.
 	sequence uint64
 	pieces   func() ([]payload.Piece, error)
+	// onConsent is set if it is firm only because its builder is listed for that, and overTCP if its answer can name no root.
+	onConsent, overTCP bool
 	// unread, unless nil, is set while pieces would wait for the builder.
 	unread *atomic.Bool
 }
@@ -27,8 +29,10 @@ func (o *offer) forward(ctx context.Context) error {
 	return o.account.forward(ctx, builder.Bid{
 		Trace: signed.Trace, ParentRoot: signed.ParentRoot, RootSigned: signed.ParentRoot != auction.Hash{}, Trustless: o.trustless, Sequence: o.sequence, Pieces: o.pieces,
 		Pessimistic: o.pessimistic,
-	}, func() bool { return o.unread == nil || !o.unread.Load() })
+	}, o)
 }
+
+func (o *offer) inHand() bool { return o.unread == nil || !o.unread.Load() }
 
 // sendAhead follows a bid's answer. Any sooner, its blobs would race its own upload, or slow the bid that beats it.
 func (g *Gateway) sendAhead(a *account, slot auction.Slot, blobs []payload.Piece) {

@@ -14,6 +14,9 @@ var errUnordered = auction.Refuse(auction.NoCancellations,
 	"cancellations are disabled for a bid with no %s header: send a number that rises with each bid, such as Unix nanoseconds. "+
 		"For bids that stand until they are beaten, run `tollgate gateway authorize --firm-bids`", wholebody.SequenceHeader)
 
+// Relays have no sequence below one. To move a count up would make it tie with the same count at another gateway.
+var errZero = auction.Refuse(auction.NoCancellations, "cancellations are disabled for a bid with sequence 0: count from 1")
+
 // wish is what a bid's sender expects of it.
 type wish struct {
 	// notFirm is set if it expects that a later bid will replace this one. It is the refusal if that can be neither done nor waived.
@@ -33,6 +36,8 @@ func (w wish) obstacle(open []*stream) error {
 		return w.unreadable
 	case !w.numbered:
 		return errUnordered
+	case w.sequence == 0:
+		return errZero
 	}
 	return nil
 }
@@ -48,13 +53,29 @@ func (g *Gateway) obey(ctx context.Context, o *offer, w wish) error {
 	}
 	if obstacle := w.obstacle(open); obstacle != nil || slices.ContainsFunc(open, listsConsent) {
 		firm, unknown := g.consents(ctx, o.account, open)
-		if firm {
+		if o.onConsent = firm; firm {
 			return nil
 		}
 		if obstacle != nil {
 			return cmp.Or(unknown, obstacle)
 		}
 	}
-	o.sequence, err = o.account.sequences.onStream(o.trace.Key(), w.sequence)
-	return err
+	o.sequence = w.sequence
+	return nil
+}
+
+// step is a replaceable bid's place among its builder's.
+type step struct {
+	key      auction.Key
+	sequence uint64
+}
+
+func (o *offer) isReplaced() bool {
+	latest := o.account.latest.Load()
+	return o.sequence != 0 && latest.key == o.trace.Key() && latest.sequence > o.sequence
+}
+
+// suits reports whether a stream has the terms by which obey decided.
+func (o *offer) suits(s *stream) bool {
+	return (o.sequence == 0 || s.Terms().Replacing) && (!o.onConsent || listsConsent(s))
 }

@@ -43,7 +43,7 @@ func TestBidsKeepTheirOrderAcrossGateways(t *testing.T) {
 		f.Post(t, path, numbered(header), bid).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
 		return last.Load()
 	}
-	require.EqualValues(t, 1, sequence(first, "0", low))
+	require.EqualValues(t, 1, sequence(first, "1", low))
 	require.EqualValues(t, uint64(1_800_000_000_000_000_000), sequence(second, "1800000000000000000", high))
 	for _, bad := range []string{"-1", "soon", "18446744073709551615"} {
 		first.Post(t, path, numbered(bad), low).RequireRefusal(t, http.StatusBadRequest, auction.Malformed)

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/gateway"
+	"github.com/tollgate-relay/tollgate/internal/gateway/tcpbids"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/ingest/wholebody"
 	"github.com/tollgate-relay/tollgate/internal/web/webtest"
@@ -53,5 +55,25 @@ func TestTopBidsFallForANewAuctionOnTheSameParentHash(t *testing.T) {
 		first.setTop(t, 200)
 		second.setTop(t, 7)
 		requireTop(7)
+	})
+}
+
+func TestNoBidOfABurstOverTCPIsOutbidOnAnotherRoot(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Electra))
+		bid := smallBid(r.network)
+		r.api.Opened(bid.Trace.Key(), auction.Hash{9})
+		r.judgeWith(func(context.Context, *ingest.Offer) error {
+			time.Sleep(50 * time.Millisecond)
+			return outbid
+		})
+		tcp := startGateway(t, gateway.Config{}, r).dialTCP(t, 0)
+		var sent []func(context.Context) (tcpbids.Answer, error)
+		for range 50 {
+			sent = append(sent, tcp.Send(0, bid.SSZ()))
+		}
+		for _, await := range sent {
+			require.Equal(t, auction.UnknownParent, answerTo(t, await).Refusal().Code)
+		}
 	})
 }

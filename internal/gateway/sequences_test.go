@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"strconv"
 	"testing"
@@ -10,10 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/gateway"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/ingest/wholebody"
@@ -37,30 +38,53 @@ func TestASequenceReachesTheRelayAsOnAStream(t *testing.T) {
 	})
 }
 
-func TestACountFromZeroKeepsItsOrder(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		r := startRelay(t, networkIn(eth.Gloas))
-		last, f := r.noteSequence(), startGateway(t, gateway.Config{}, r)
-		for _, step := range [][2]uint64{{0, 1}, {1, 2}, {0, 1}, {3, 3}, {1, 2}, {4, 4}} {
-			f.replace(t, r.network, step[0])
-			require.Equal(t, step[1], last.Load())
-		}
-		f.replace(t, r.network, 2).RequireRefusal(t, http.StatusBadRequest, auction.StaleSequence)
-	})
-}
-
 func TestACountFromZeroKeepsItsOrderAcrossGateways(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := startRelay(t, networkIn(eth.Gloas))
-		last := r.noteSequence()
-		startGateway(t, gateway.Config{}, r).replace(t, r.network, 0).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
-		earlier := last.Load()
-		startGateway(t, gateway.Config{}, r).replace(t, r.network, 1).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
-		var err error
-		if later := last.Load(); later <= earlier {
-			err = fmt.Errorf("sequences 0 and 1 reached the relay as %d and %d", earlier, later)
+		last, first := r.noteSequence(), startGateway(t, gateway.Config{}, r)
+		first.replace(t, r.network, 0).RequireRefusal(t, http.StatusBadRequest, auction.NoCancellations)
+		require.Equal(t, auction.NoCancellations, answerTo(t, first.dialTCP(t, 0).SendNumbered(0, 0, commonBid(r.network, 0, 1).SSZ())).Refusal().Code)
+		require.Zero(t, r.offers.Load())
+		for i, f := range []*front{first, first, startGateway(t, gateway.Config{}, r)} {
+			f.replace(t, r.network, uint64(i+1)).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
+			require.EqualValues(t, i+1, last.Load())
 		}
-		knownbug.Expect(t, "L1", err)
+	})
+}
+
+func TestASequenceAloneAsksForReplacement(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Gloas))
+		last, f, bid := r.noteSequence(), startGateway(t, gateway.Config{}, r), commonBid(r.network, 0, 1).SSZ()
+		for query, want := range map[string]uint64{"": 1, "?cancellations=0": 0} {
+			f.Post(t, wholebody.Path+query, sendNumbered, bid).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
+			require.Equal(t, want, last.Load(), query)
+		}
+		r.direct.Post(t, wholebody.Path, sendNumbered, bid).RequireRefusal(t, http.StatusBadRequest, auction.NoCancellations)
+	})
+}
+
+func TestAForgedReplacementNeverReachesTheAuction(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Electra))
+		f := startGateway(t, gateway.Config{}, r)
+		client, err := builder.Dialer{DialContext: bubble.Dial}.Dial(t.Context(), r.direct.URL, ethtest.Builder(0))
+		require.NoError(t, err)
+		defer client.Close()
+		send := func(bid ethtest.Submission, want auction.Code) {
+			require.Contains(t, string(f.Post(t, wholebody.Path, sendNumbered, bid.SSZ()).Body), want)
+			require.Contains(t, string(f.Post(t, wholebody.Path, withHeader(webtest.SendJSON, wholebody.SequenceHeader, "2"), bid.JSON()).Body), want)
+			unsigned := bid.Trace
+			unsigned.Signature = eth.Signature{}
+			answer, err := client.SubmitBid(t.Context(), builder.Bid{Trace: unsigned.Encoded().Trace, Sequence: 3, Pieces: func() ([]builder.Piece, error) { return bid.Payload, nil }})
+			require.NoError(t, err)
+			require.Equal(t, want, answer.Code)
+		}
+		elsewhere := networkIn(eth.Electra)
+		elsewhere.GenesisVersion[0]++
+		send(smallBid(elsewhere), auction.BadSignature)
+		require.Zero(t, r.offers.Load())
+		send(smallBid(r.network), auction.Stored)
 	})
 }
 
@@ -111,5 +135,28 @@ func TestAReplacementWaitsForNoLookUp(t *testing.T) {
 		sent := time.Now()
 		f.replace(t, r.network, 1).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
 		require.Less(t, time.Since(sent), 100*time.Millisecond)
+	})
+}
+
+func TestNoBidIsMadeFirmOnConsentThatHasJustBeenWithdrawn(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Gloas))
+		r.firm.Store(true)
+		f := startGateway(t, gateway.Config{}, r)
+		r.firm.Store(false)
+		f.replace(t, r.network, 1).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
+		require.Empty(t, r.saved)
+		require.Contains(t, string(f.replace(t, r.network, 1).Body), auction.Stored)
+	})
+}
+
+func TestNoBidGetsTheRefusalOfAnEarlierLogin(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Electra))
+		r.revoked.Store(&trust.Revoked{Number: 1})
+		f := launchGateway(t, gateway.Config{}, r)
+		f.bid(t, smallBid(r.network)).RequireRefusal(t, http.StatusForbidden, auction.BuilderNotAllowed)
+		r.revoked.Store(nil)
+		f.requireSaved(t, smallBid(r.network), r)
 	})
 }

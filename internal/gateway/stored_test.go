@@ -2,25 +2,24 @@ package gateway_test
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"strings"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/gateway"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 )
 
 // problemsWhileStoring sends a replaceable bid every 60 ms to a relay that takes some time to store each.
-func problemsWhileStoring(t *testing.T, takes time.Duration) (problems string) {
+func problemsWhileStoring(t *testing.T, takes time.Duration, status error) (problems string) {
 	t.Helper()
 	r := startRelay(t, networkIn(eth.Gloas))
+	r.mux.Route(http.MethodGet, "/eth/v1/builder/status", func(http.ResponseWriter, *http.Request) error { return status })
 	r.judgeWith(func(context.Context, *ingest.Offer) error {
 		time.Sleep(takes)
 		return nil
@@ -38,27 +37,36 @@ func problemsWhileStoring(t *testing.T, takes time.Duration) (problems string) {
 }
 
 func TestARelayThatStoresBidsHasNotStalled(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) { require.Empty(t, problemsWhileStoring(t, 150*time.Millisecond)) })
+	bubble.Test(t, func(t *testing.T) { require.Empty(t, problemsWhileStoring(t, 150*time.Millisecond, nil)) })
 }
 
 func TestARelayThatKeepsBeatenBidsWaitingHasNotStalled(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) { require.Empty(t, problemsWhileStoring(t, time.Second, nil)) })
+}
+
+func TestARelayThatKeepsBidsWaitingOutOfServiceHasStalled(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		var err error
-		if problems := problemsWhileStoring(t, time.Second); problems != "" {
-			err = errors.New(problems)
-		}
-		knownbug.Expect(t, "L4", err)
+		require.Contains(t, problemsWhileStoring(t, time.Second, auction.NoMajority), "late")
 	})
 }
 
-func TestAStoredBidGetsNoMessageThatRbuilderTakesForAnError(t *testing.T) {
+// rbuilder takes a 202 for success if it has no message, and has these words. It passes over one whose message they are.
+func TestRbuilderTakesNoReplacementForAnError(t *testing.T) {
+	const belowFloor = "accepted bid below floor, skipped validation"
 	bubble.Test(t, func(t *testing.T) {
 		r := startRelay(t, networkIn(eth.Gloas))
 		r.refuseWith(nil)
-		var err error
-		if body := startGateway(t, gateway.Config{}, r).replace(t, r.network, 1).Body; strings.Contains(string(body), `"message"`) {
-			err = fmt.Errorf("the answer is %s", body)
+		f := startGateway(t, gateway.Config{}, r)
+		stored := f.replace(t, r.network, 1)
+		require.Equal(t, http.StatusAccepted, stored.Status)
+		require.NotContains(t, string(stored.Body), `"message"`)
+		require.Contains(t, string(stored.Body), belowFloor)
+		require.Contains(t, string(stored.Body), `"reason":"stored"`)
+		for _, code := range []auction.Code{auction.Replaced, auction.NotNeeded} {
+			r.refuseWith(auction.Refuse(code, "not stored"))
+			reply := f.replace(t, r.network, 2)
+			reply.RequireRefusal(t, http.StatusAccepted, code)
+			require.Contains(t, string(reply.Body), `"message":"`+belowFloor+`"`)
 		}
-		knownbug.Expect(t, "L11", err)
 	})
 }

@@ -47,6 +47,7 @@ type stream struct {
 	roundTrip time.Duration // the shortest
 	pinged    time.Time
 	pinging   bool
+	asking    bool // for its status
 	silence   silence
 	tempo     tempo
 	refusal   error // the last time that it was unavailable
@@ -82,7 +83,26 @@ func (s *stream) check() (silent bool) {
 		s.silence = silence{lookedAt: s.pinged}
 		go s.ping()
 	}
+	if !s.asking && s.tempo.needsStatus(s.clock()) {
+		s.asking = true
+		go s.askStatus()
+	}
 	return s.isSilent()
+}
+
+func (s *stream) askStatus() {
+	err := s.link.status()
+	if err != nil {
+		select {
+		case <-time.After(leastPatience):
+		case <-s.Done():
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.asking = false; err == nil {
+		s.tempo.servedAt = s.clock()
+	}
 }
 
 func (s *stream) ping() {
@@ -116,10 +136,12 @@ func (s *stream) clock() time.Duration { return time.Since(s.opened) - s.Progres
 func (s *stream) offer(bid builder.Bid, answered func(builder.Answer, error)) {
 	s.mu.Lock()
 	sent := s.clock()
-	s.tempo.offered(sent)
+	if s.tempo.offered(sent); bid.Sequence != 0 {
+		s.tempo.replaceable++
+	}
 	s.mu.Unlock()
 	hear := func(answer builder.Answer, err error) {
-		s.learn(refusalOf(answer, err), sent)
+		s.learn(refusalOf(answer, err), sent, bid.Sequence != 0)
 		answered(answer, err)
 	}
 	if err := s.Send(bid, hear); err != nil {
@@ -133,9 +155,12 @@ func (s *stream) shortestRoundTrip() time.Duration {
 	return s.roundTrip
 }
 
-func (s *stream) learn(answer *auction.Refusal, sent time.Duration) {
+func (s *stream) learn(answer *auction.Refusal, sent time.Duration, replaceable bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if replaceable {
+		s.tempo.replaceable--
+	}
 	now := s.clock()
 	s.tempo.answered(now, answer.Code == builder.Saved || answer.Code.Replaces())
 	if answer.Code == builder.Saved || answer.Code == builder.Stored {

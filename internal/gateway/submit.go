@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest/wholebody"
@@ -33,7 +34,7 @@ func (g *Gateway) submitBlock(w http.ResponseWriter, r *http.Request) error {
 		g.metrics.answered(builder.Saved, start)
 		return nil
 	}
-	reply := wholebody.Reword(g.mux.ReplyTo(err))
+	reply := reword(g.mux.ReplyTo(err))
 	if reply.Reason == builder.Stored {
 		_, _ = b.pieces()
 	}
@@ -89,7 +90,21 @@ func (b *bid) submit(r *http.Request) (err error) {
 	defer b.gateway.waiting.Add(b.Trace.Builder.String(), b.Bid)()
 	b.unread.Store(true)
 	b.early = b.account.earlyReads.try(func() { _, _ = b.pieces() })
+	if o.sequence != 0 && o.trace.Signature == (eth.Signature{}) {
+		if o.trace.Signature, err = b.signature(); err != nil {
+			return err
+		}
+	}
 	return o.forward(ctx)
+}
+
+// signature reads a body that has it last. A relay would otherwise fetch every replaceable bid to find it.
+func (b *bid) signature() (eth.Signature, error) {
+	if _, err := b.pieces(); err != nil {
+		return eth.Signature{}, err
+	}
+	framed, err := eth.TraceFromPrefix(b.payload.Frame())
+	return framed.Signature, err
 }
 
 func (b *bid) pieces() ([]builder.Piece, error) {

@@ -4,82 +4,145 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-// topMerge makes one series of several relays' top bids. An auction's top is the highest that any has
-// given for it since one of them last showed a fall. Of the auctions on one parent hash, that of the relay which is furthest on is shown.
+const (
+	// topLag is how far a healthy relay's frames may be behind another's.
+	topLag      = 400 * time.Millisecond
+	maxUnplaced = 64
+)
+
+// topMerge makes one series of several relays' top bids. Values may fall, so they cannot say which frame is the later.
+// But all relays tell one story, each late and with gaps. So a frame is news if its relay has given the last that was shown.
 type topMerge struct {
 	changed func(builder.TopBid)
 
 	mu      sync.Mutex
-	parents map[auction.Key]*parentTops
+	stories map[auction.Key]*story
 }
 
-// parentTops is what has come for one slot and parent hash. Its auctions go by their attributes.
-type parentTops struct {
-	best map[auction.Hash]builder.TopBid
-	// turns has the auctions in the order in which relays have served them, and reached has each relay's place in that.
-	turns   []auction.Hash
-	reached map[*link]int
-	// last has what each relay gave last in each auction.
-	last map[source]builder.TopBid
-	sent builder.TopBid
+// story is what has been shown for one slot and parent hash.
+type story struct {
+	changed func(builder.TopBid)
+	shown   []builder.TopBid
+	shownAt time.Time
+	// fell has each auction that was shown, and whether its top has ever fallen.
+	fell    map[auction.Hash]bool
+	tellers []*teller
 }
 
-type source struct {
-	relay      *link
-	attributes auction.Hash
+// teller is a relay's place in a story.
+type teller struct {
+	relay *link
+	gone  bool
+	// told is the length of the story up to the last frame that it shares, and unplaced has its frames since.
+	told     int
+	unplaced []builder.TopBid
+	latest   builder.TopBid
 }
 
 func rankOf(top builder.TopBid) *auction.Rank {
 	return &auction.Rank{Value: top.Value, BlockHash: top.BlockHash, Builder: top.Builder}
 }
 
+func sameAs(top builder.TopBid) func(builder.TopBid) bool {
+	return func(other builder.TopBid) bool {
+		return other.Attributes == top.Attributes && *rankOf(other) == *rankOf(top)
+	}
+}
+
 func (m *topMerge) take(relay *link, top builder.TopBid) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	p := m.parent(auction.Key{Slot: top.Slot, Parent: top.Parent})
-	from := source{relay, top.Attributes}
-	last, heard := p.last[from]
-	fell := heard && rankOf(last).Beats(rankOf(top))
-	p.last[from] = top
-	if best, found := p.best[top.Attributes]; !found || fell || rankOf(top).Beats(rankOf(best)) {
-		p.best[top.Attributes] = top
-	}
-	if best := p.best[p.moveOn(relay, top.Attributes)]; best != p.sent {
-		p.sent = best
-		m.changed(best)
+	s := m.story(auction.Key{Slot: top.Slot, Parent: top.Parent})
+	t := s.teller(relay)
+	t.gone, t.latest = false, top
+	from := max(t.told-1, 0)
+	if at := slices.IndexFunc(s.shown[from:], sameAs(top)); at >= 0 {
+		t.told, t.unplaced = from+at+1, nil
+	} else if s.isForemost(t) || !slices.ContainsFunc(s.tellers, s.isForemost) || s.isPlainlyNew(top) {
+		s.show(t, top)
+	} else {
+		t.unplaced = append(t.unplaced[max(len(t.unplaced)+1-maxUnplaced, 0):], top)
 	}
 }
 
-func (m *topMerge) parent(key auction.Key) *parentTops {
-	if m.parents == nil {
-		m.parents = map[auction.Key]*parentTops{}
+func (m *topMerge) story(key auction.Key) *story {
+	if m.stories == nil {
+		m.stories = map[auction.Key]*story{}
 	}
-	if m.parents[key] == nil {
-		maps.DeleteFunc(m.parents, func(other auction.Key, _ *parentTops) bool { return other.Slot+1 < key.Slot })
-		m.parents[key] = &parentTops{best: map[auction.Hash]builder.TopBid{}, reached: map[*link]int{}, last: map[source]builder.TopBid{}}
+	if m.stories[key] == nil {
+		maps.DeleteFunc(m.stories, func(other auction.Key, _ *story) bool { return other.Slot+1 < key.Slot })
+		m.stories[key] = &story{changed: m.changed, fell: map[auction.Hash]bool{}}
 	}
-	return m.parents[key]
+	return m.stories[key]
 }
 
-// moveOn puts a relay at an auction's next turn, and returns the auction of the relay that is furthest on.
-func (p *parentTops) moveOn(relay *link, attributes auction.Hash) (shown auction.Hash) {
-	if !slices.Contains(p.turns[p.reached[relay]:], attributes) {
-		p.turns = append(p.turns, attributes)
+func (s *story) teller(relay *link) *teller {
+	at := slices.IndexFunc(s.tellers, func(t *teller) bool { return t.relay == relay })
+	if at < 0 {
+		at, s.tellers = len(s.tellers), append(s.tellers, &teller{relay: relay})
 	}
-	p.reached[relay] += slices.Index(p.turns[p.reached[relay]:], attributes)
-	return p.turns[slices.Max(slices.Collect(maps.Values(p.reached)))]
+	return s.tellers[at]
+}
+
+func (s *story) last() builder.TopBid { return s.shown[len(s.shown)-1] }
+
+func (s *story) isForemost(t *teller) bool { return !t.gone && t.told == len(s.shown) }
+
+// isPlainlyNew reports whether a frame opens an auction, or raises one that has only risen.
+func (s *story) isPlainlyNew(top builder.TopBid) bool {
+	fell, known := s.fell[top.Attributes]
+	return !known || !fell && s.isRaisedBy(top)
+}
+
+func (s *story) isRaisedBy(top builder.TopBid) bool {
+	return top.Attributes == s.last().Attributes && rankOf(top).Beats(rankOf(s.last()))
+}
+
+// show adds a relay's frames. Another relay may prove to have passed them already, and then goes on from there.
+func (s *story) show(from *teller, frames ...builder.TopBid) {
+	for _, top := range frames {
+		s.fell[top.Attributes] = s.fell[top.Attributes] || len(s.shown) > 0 && s.last().Attributes == top.Attributes && !s.isRaisedBy(top)
+		s.shown, s.shownAt = append(s.shown, top), time.Now()
+		s.changed(top)
+	}
+	from.told, from.unplaced = len(s.shown), nil
+	for _, t := range s.tellers {
+		if at := slices.IndexFunc(t.unplaced, sameAs(s.last())); at >= 0 {
+			s.show(t, t.unplaced[at+1:]...)
+		}
+	}
+}
+
+// catchUp moves on each story whose foremost relays have stopped, if another ends it differently.
+func (m *topMerge) catchUp(now time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, s := range m.stories {
+		if now.Sub(s.shownAt) < topLag {
+			continue
+		}
+		upheld := slices.ContainsFunc(s.tellers, func(t *teller) bool { return !t.gone && sameAs(t.latest)(s.last()) })
+		at := slices.IndexFunc(s.tellers, func(t *teller) bool {
+			isLater := t.latest.Attributes == s.last().Attributes && t.latest.Time.Sub(s.last().Time) > topLag
+			return !t.gone && (!upheld || len(t.unplaced) > 0 && (isLater || s.isRaisedBy(t.latest)))
+		})
+		if at >= 0 {
+			s.show(s.tellers[at], s.tellers[at].latest)
+		}
+	}
 }
 
 // forget keeps a relay whose stream has ended from holding back the rest.
 func (m *topMerge) forget(relay *link) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, p := range m.parents {
-		delete(p.reached, relay)
+	for _, s := range m.stories {
+		s.teller(relay).gone = true
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -60,9 +60,46 @@ func TestAFarRelayBringsNoReplacedBidBack(t *testing.T) {
 		m.take(relay, builder.TopBid{Value: auction.Wei(201)})
 		m.take(relay, builder.TopBid{Value: auction.Wei(102)})
 	}
-	var err error
-	if len(got) != 2 {
-		err = fmt.Errorf("the feed showed %v", got)
+	require.Equal(t, []string{"201", "102"}, got)
+}
+
+// Three relays tell one story of rises, falls and reorgs, each at its own pace. BlockNumber is a frame's place in it.
+func TestMergedTopBidsKeepTheirOrderAndEndOnTheTruth(t *testing.T) {
+	for seed := range uint64(2000) {
+		random, faulty := rand.New(rand.NewPCG(seed, 0)), seed%2 == 1
+		truth := make([]builder.TopBid, 40)
+		var root byte
+		for i := range truth {
+			if random.IntN(10) == 0 {
+				root ^= 1
+			}
+			truth[i] = builder.TopBid{Attributes: auction.Hash{root}, BlockHash: auction.Hash{byte(i)}, Value: auction.Wei(random.Uint64N(100))}
+			if faulty && i > 0 && random.IntN(5) == 0 {
+				truth[i] = truth[random.IntN(i)] // a fall to the runner-up
+			}
+			truth[i].BlockNumber, truth[i].Time = uint64(i), time.UnixMilli(50*int64(i))
+		}
+		var last builder.TopBid
+		shown := 0
+		m := topMerge{changed: func(top builder.TopBid) {
+			require.True(t, faulty || top == truth[shown], "seed %d", seed)
+			last, shown = top, shown+1
+		}}
+		relays, next := []*link{{}, {}, {}}, make([]int, 3)
+		for min(next[0], next[1]) < len(truth) {
+			r := random.IntN(len(relays))
+			if next[r] == len(truth) {
+				continue
+			}
+			if faulty && random.IntN(6) == 0 { // it restarts, and misses some
+				m.forget(relays[r])
+				next[r] = min(next[r]+random.IntN(5), len(truth)-1)
+			}
+			m.take(relays[r], truth[next[r]])
+			next[r]++
+		}
+		m.forget(relays[2])
+		m.catchUp(time.Now().Add(topLag))
+		require.True(t, sameAs(truth[len(truth)-1])(last), "seed %d", seed)
 	}
-	knownbug.Expect(t, "L6", err)
 }

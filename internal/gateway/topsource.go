@@ -39,6 +39,7 @@ func (g *Gateway) followTop(ctx context.Context, changed func(builder.TopBid)) {
 		// A silent relay is left only for one that works.
 		replaced := slices.ContainsFunc(heard, func(s *stream) bool { return t.open[s] != nil && t.open[s].Err() == nil })
 		t.leave(func(s *stream) bool { return t.open[s].Err() != nil || replaced && !slices.Contains(heard, s) })
+		t.merge.catchUp(time.Now())
 		for _, s := range heard {
 			t.take(ctx, s, replaced)
 		}

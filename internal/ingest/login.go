@@ -37,6 +37,7 @@ func (s *session) greet(ctx context.Context) (hello stream.Hello, err error) {
 		answer = stream.Answer(*s.api.mux.RefusalOf(err))
 	} else {
 		answer.Detail = s.api.terms(hello.Builder, s.listed)
+		s.onConsent = hello.EndOnNewTerms && stream.ParseTerms(answer.Detail).FirmBids
 		if hello.EndOnNewTerms || hello.Authorization != nil {
 			go func() { s.end(s.api.review(ctx, hello, answer.Detail)) }()
 		}

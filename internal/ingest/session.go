@@ -27,15 +27,17 @@ const (
 
 // session is one authenticated builder's stream. Its bids have no goroutines of their own.
 type session struct {
-	api       *API
-	conn      *stream.Conn
-	request   *http.Request
-	builder   auction.PublicKey
-	source    string
-	sender    string
-	network   uint64
-	listed    bool
-	receipts  bool
+	api      *API
+	conn     *stream.Conn
+	request  *http.Request
+	builder  auction.PublicKey
+	source   string
+	sender   string
+	network  uint64
+	listed   bool
+	receipts bool
+	// onConsent is set if the client may make bids firm because its welcome said so, as a gateway does.
+	onConsent bool
 	share     share
 	account   string // the key to the share
 	place     *web.Claim
@@ -53,6 +55,9 @@ type session struct {
 
 	mu      sync.Mutex
 	uploads map[uint64]*io.PipeWriter // those asked for, by bid
+	// unchecked are the replaceable bids that wait for the goroutine which is checking.
+	unchecked []*Offer
+	checking  bool
 }
 
 func (a *API) openStream(w http.ResponseWriter, r *http.Request) error {
@@ -148,6 +153,13 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	if builder := trace.Builder; builder != s.builder {
 		return auction.Refuse(auction.BuilderNotAllowed, "the bid is from %s, but the stream is %s's", builder, s.source)
 	}
+	if offered.Sequence != 0 && !s.listed {
+		return errMayNotReplace
+	}
+	if s.onConsent && !s.api.backend.ConsentsToFirmBids(s.builder) {
+		s.end(errNewTerms)
+		return errConsentGone
+	}
 	inFlight, err := s.share.bidsInFlight.Take(s.account, 1, s.evict)
 	if err != nil {
 		s.api.backend.TurnedAway(&Offer{Trace: trace, ParentRoot: offered.ParentRoot, Sender: s.sender, Authenticated: true}, err)
@@ -159,7 +171,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	if offered.Sequence != 0 {
 		success = auction.Stored
 	}
-	s.batch = append(s.batch, &Offer{
+	offer := &Offer{
 		Trace: trace, ParentRoot: offered.ParentRoot, Trustless: offered.Trustless, Sender: s.sender, Network: s.network, Authenticated: true, Sequence: offered.Sequence,
 		MakesDeltas: offered.MakesDeltas, Pessimistic: offered.Pessimistic,
 		Fetch: func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {
@@ -179,8 +191,15 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 			}
 			s.answer(id, success, err)
 		},
-	})
-	if len(s.batch) == maxBatch {
+	}
+	if offer.Sequence != 0 {
+		s.replace(ctx, offer)
+		return nil
+	}
+	if s.onConsent {
+		s.api.needConsent(offer)
+	}
+	if s.batch = append(s.batch, offer); len(s.batch) == maxBatch {
 		s.handOver(ctx)
 	}
 	return nil

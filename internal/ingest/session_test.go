@@ -355,7 +355,7 @@ func TestTopBidReachesBothKindsOfWatcher(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, stream.TopBid{
 			Time: top.Time, Slot: want.Slot, BlockNumber: attributes.ParentNumber + 1, BlockHash: want.BlockHash,
-			Parent: want.Parent, Builder: want.Builder, FeeRecipient: want.FeeRecipient, Value: want.Value,
+			Parent: want.Parent, Builder: want.Builder, FeeRecipient: [20]byte(want.Builder[:]), Value: want.Value,
 		}, top)
 		top.Attributes = attributes.Opening().Key.Attributes
 		require.Equal(t, top, <-pushed)

@@ -53,6 +53,9 @@ func (a *API) submit(r *http.Request, body *web.Body) error {
 		defer body.Release() // once fetched, the payload is the backend's to bound
 		return bid.Read(ctx, a.claimForSlot(a.uploaded, source, bid.Trace.Slot), offer.Foresight, arrived)
 	}
+	if wholebody.ExpectsCancellations(r) {
+		a.needConsent(offer)
+	}
 	a.backend.Bid(r.Context(), offer)
 	select {
 	case err = <-answer:

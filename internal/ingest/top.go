@@ -190,7 +190,7 @@ func topFrame(bid *auction.Bid, at time.Time) ([]byte, error) {
 		BlockHash:    bid.Rank.BlockHash,
 		Parent:       bid.Key.Parent,
 		Builder:      bid.Rank.Builder,
-		FeeRecipient: header.Trace().FeeRecipient,
+		FeeRecipient: header.Coinbase(),
 		Value:        bid.Rank.Value,
 	}
 	return top.Bytes(), nil

@@ -16,9 +16,15 @@ func (r *Relay) openVerdicts() {
 	r.verdicts = verdicts.NewBook(r.network, r.networkTime)
 	r.verdictDesk = verdicts.NewDesk(verdicts.Config{
 		Book: r.verdicts, Self: r.setup.Self.ID, Peers: r.calls, Relays: relays, Leavers: r.slots.Leavers, Delivered: r.ledger.DeliveredIn,
-		// The data API has a closed slot's bids, and the top-bid feed those of an auction that is served.
-		Public: func(key auction.Key) bool { return key.Slot <= r.slots.Closed() || r.Serves(key) },
+		Public: r.isPublic,
 	})
+}
+
+// isPublic reports whether an auction's leaders are in the top-bid feed, or can no longer be sold.
+func (r *Relay) isPublic(key auction.Key) bool {
+	n := r.network
+	lastCall := auction.DeadlinesOf(n.SlotDuration, n.AttestationsDue(key.Slot), n.InGloas(key.Slot)).Header
+	return r.Serves(key) || !r.networkTime().Before(n.SlotStart(key.Slot).Add(lastCall))
 }
 
 // recordAnswer may be called under the driver's lock. The builder's name is empty unless it is listed.

@@ -23,10 +23,12 @@ const (
 // ErrorReply is the specification's error body, with the stable code added.
 type ErrorReply struct {
 	Status  int          `json:"code"`
-	Message string       `json:"message"`
+	Message string       `json:"message,omitempty"`
 	Reason  auction.Code `json:"reason"`
 	// BeatenOn is set if a bid that named no parent beacon root is outbid on this one.
 	BeatenOn string `json:"beaten_on,omitempty"`
+	// Note stands in for Message in an answer that is no refusal.
+	Note string `json:"note,omitempty"`
 }
 
 func statusOf(code auction.Code) int {

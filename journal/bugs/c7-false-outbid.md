@@ -25,6 +25,9 @@ A relay that has the better bid and not its root answers `unavailable`. The simu
 Another `reason` would have broken programs that match on `outbid`, and rbuilder compares the whole message, so the root is a new field. A TCP answer has only that message, and keeps the gateway's check alone.
 A builder that ignores the field is as it was. Each such answer is 69 bytes longer on a stream.
 
+**Fourth fix.** Over TCP the gateway has every body, and the answer cannot name a root. So each such `outbid` now waits for the check, on up to half of the cores, and gets `unavailable` after 1 s (`TestNoBidOfABurstOverTCPIsOutbidOnAnotherRoot`).
+That costs a trie for each beaten TCP bid with no root. Over HTTP the answer names its root, so beaten bodies stay unread.
+
 **Tests.** `TestABidThatNamesNoRootIsToldOnWhichItIsOutbid`, `TestTheOnlyBidOnANewRootIsNotOutbid` and `TestARelayThatHearsNoQuorumCallsNoUnreadBidOutbid`. `TestABidOnARootThatOnlyItsBuilderHasSeenIsNotOutbid`, whose bid names its root, and `TestABidIsOutbidOnlyOnARootThatItsRelayKnows` for the gateway. `TestABidThatNamesNoRootIsNotOutbidByAnotherRoots` is expected to fail.
 
 **Failed attempts.** The first build ended the wait as soon as the old auction was shut. News of the reorg comes before that of its new attributes, so the bid got `unavailable`.

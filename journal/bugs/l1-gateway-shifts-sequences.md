@@ -6,17 +6,13 @@
 
 **Cause.** A stream has no sequence zero, since zero means firm. `x-sequence` and TCP have one, so the gateway added one to every number.
 
-**Fix.** Numbers go unchanged (`internal/gateway/sequences.go`). To keep zero working, an unbroken run 0, 1, ... k at one gateway, on one slot and parent, still moves up by one.
-If k+1 comes there after a higher number, the gateway answers `stale_sequence` itself.
+**Fix.** Numbers go unchanged, and a gateway refuses zero, as a stream does (`internal/gateway/replacing.go`).
 
-**Still open.** If k+1 goes another way, it ties with k. That is one pair for each slot and parent, and only for a count from zero. Between two gateways this tie is new.
+**Failed attempt.** The first fix kept zero, by moving an unbroken run 0, 1, ... k up by one. Then k+1 tied with k if it went to another gateway or a stream, and a tester (a model) showed the same across a restart of one gateway.
 
-**Options, none of them built.**
+**Not built.** Relays could add one to all, at a new level. Zero would still have to be refused until that level applied, and the highest sequence afterwards. rbuilder sends Unix nanoseconds, and gains nothing by it.
 
-- Refuse zero. Nothing would tie, but v0.6.0 takes zero, and a builder that counts from it would lose its first bid.
-- Have relays add one to all. Old and new relays would then disagree on every number, so it needs a new level, and a stream record that can carry zero. This is the fix that is left.
-
-**Tests.** `TestASequenceReachesTheRelayAsOnAStream` and `TestACountFromZeroKeepsItsOrder` fail without the fix. `TestACountFromZeroKeepsItsOrderAcrossGateways` is expected to fail.
+**Tests.** `TestASequenceReachesTheRelayAsOnAStream` and `TestACountFromZeroKeepsItsOrderAcrossGateways` fail without the fix. The second now demands the refusal, and the exact numbers after it.
 `TestBidsKeepTheirOrderAcrossGateways` demanded the added one, and now demands the exact number. The load generator took one off, which hid the bug, and no longer does.
 
-**Cost.** A v0.6.0 gateway still adds one. A builder that shares a counter between an old gateway and a new one must count in twos until both are upgraded.
+**Cost.** v0.6.0 took zero, so a builder that counts from it loses that one bid, and is told why. A v0.6.0 gateway still adds one, so a count that is shared with one must go in twos.

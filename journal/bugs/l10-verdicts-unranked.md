@@ -6,6 +6,6 @@
 
 **Cause.** An auction counts as public while it is served or once it is closed, and there is a gap between those.
 
-**Open.** No fix has been tried.
+**Fix.** It counts as public from the last call for headers.
 
-**Test.** None yet.
+**Test.** `TestABuilderLearnsWhyItsBidLostOrThatNobodyCanTell` asks in that gap, and fails without the fix.

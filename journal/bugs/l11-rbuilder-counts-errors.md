@@ -6,6 +6,9 @@
 
 **Cause.** The gateway sends `stored` in the form of a refusal.
 
-**Open.** No fix has been tried. It must keep `reason`, which programs that follow v0.6.0 read.
+**Fix.** rbuilder takes `{}` for success, but that has no `reason`. It also takes a 202 that has no `message` and quotes the text of `outbid`. So `stored` has a `note` that does.
+`replaced` and `not_needed` have that text as their message, which it passes over. Answers over TCP are as they were.
 
-**Test.** `TestAStoredBidGetsNoMessageThatRbuilderTakesForAnError` is expected to fail.
+**Cost.** A program that requires `message`, or searches the whole body for that text, must read `reason`. The end-to-end helper that required a message now requires that `stored` has none.
+
+**Test.** `TestRbuilderTakesNoReplacementForAnError` fails without the fix.

@@ -6,6 +6,8 @@
 
 **Cause.** The frame is made with the proposer's fee recipient.
 
-**Open.** No fix has been tried.
+**Fix.** Before Gloas the frame has the coinbase.
 
-**Test.** None yet.
+**Still open.** A Gloas header has no coinbase, and most relays have only the header. The field is then zero, and no longer another address. To add it changes the stored header, so it needs a new level, and has not been built.
+
+**Tests.** `TestTopBidReachesBothKindsOfWatcher` now demands the coinbase, and fails without the fix. `TestAGloasHeaderHasTheCoinbase` is expected to fail.

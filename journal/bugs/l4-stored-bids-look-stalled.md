@@ -8,6 +8,9 @@
 
 **Fix.** `stored`, `replaced` and `not_needed` count too, since each needs a quorum.
 
-**Still open.** A beaten replaceable bid may rightly wait a second. If no other is answered meanwhile, the relay still looks stalled. To wait that second would slow every move away from a relay that has lost its peers. The relay should say that the bid waits, which has not been tried.
+That left beaten replaceable bids, which may rightly wait a second. To wait that second would slow every move away from a relay that has lost its peers.
+So while only replaceable bids wait, the gateway asks a quiet relay for its status, and a 200 counts for up to 1.4 s. That needs nothing new of a relay.
 
-**Test.** `TestARelayThatStoresBidsHasNotStalled` fails without the fix. `TestARelayThatKeepsBeatenBidsWaitingHasNotStalled` is expected to fail.
+**Cost.** Up to ten status requests a second. With only replaceable bids, a relay that is cut off is left 400 ms after its status fails.
+
+**Tests.** `TestARelayThatStoresBidsHasNotStalled` and `TestARelayThatKeepsBeatenBidsWaitingHasNotStalled` fail without the fixes. The second's relay now has a status, and `TestARelayThatKeepsBidsWaitingOutOfServiceHasStalled` is its other side.

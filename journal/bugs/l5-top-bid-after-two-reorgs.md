@@ -6,6 +6,6 @@
 
 **Cause.** A fall counted only if the relay's previous frame was of the same auction.
 
-**Fix.** The last frame is kept for each relay and auction. That costs one frame of memory for each.
+**Fix.** [L6's rule](l6-top-bid-replays.md) does not look for falls.
 
 **Test.** The script "a bid is replaced between reorgs" of `TestMergedTopBidsFallOnlyForANewAuction` fails without the fix.

@@ -6,6 +6,11 @@
 
 **Cause.** A far relay's late frames are taken for news.
 
-**Open.** No fix has been built. To drop every bid that was shown before would also drop a true fall back to an earlier bid.
+**Fix.** The gateway keeps what it has shown, and each relay's place in that. A frame is news if its relay has given the last that was shown (`internal/gateway/topmerge.go`).
 
-**Test.** `TestAFarRelayBringsNoReplacedBidBack` is expected to fail.
+**Options not taken.** To drop every bid that was shown before would drop a true fall to the runner-up. A frame's time says when its relay heard, so a far relay's old news is dated later. To follow one relay would be slower, and one whose node has strayed gives no sign.
+
+**Cost.** A subscriber keeps two slots' frames. Once values have fallen, a relay that skipped the last frame is not believed for 400 ms, unless the others' streams end.
+Frames have no number, so a relay that skips some can still be misplaced if a bid leads twice. The feed is right again 400 ms after bids stop.
+
+**Tests.** `TestAFarRelayBringsNoReplacedBidBack` fails without the fix. `TestMergedTopBidsKeepTheirOrderAndEndOnTheTruth` has random frames, delays, reorgs and restarts.

@@ -85,3 +85,6 @@ So a relay would have to be heard by a quorum before it serves the bid, and that
 
 **Cost.** Every staged bid is served later, by the way to its holders and a sync: 26 to 63 ms in six simulated runs on Kestrel's links, with a simulator that takes up to 150 ms. The published figures are from before this.
 A row's value can rise once, when a cut heals. A look-up's reply has one more field, which is set only if the block may have several bids, and takes about 20 bytes for each peer.
+
+**A fifth attempt** marked every bid. `TestTheRecordIsTheSignedValueThoughNothingMarksTheHigher` then had the signed value, but `TestTheRecordIsWhatARelayServedAfterItWasLastHeard` and `TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid` failed, and why was not traced.
+It also leaves the first way open, so it was not kept.

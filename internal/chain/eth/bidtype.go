@@ -2,6 +2,7 @@ package eth
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -22,18 +23,27 @@ func (t SignedTrace) asSigned() SignedTrace {
 	return t
 }
 
-// checkBidType refuses a block that ends in the other type's payment. The type is not signed, so whoever has seen
+// checkBidType lets a block have only one type. The type is not signed, so whoever has seen
 // a bid can send it again with the other, and a simulator would take any income of the other payee for the payment.
 func (n *Network) checkBidType(trace SignedTrace, wallet Address, frame Frame, b *submission.Body) error {
 	if wallet == (Address{}) || trace.FeeRecipient == wallet {
 		return nil
 	}
-	payee, right := "proposer", "trusted"
-	if !trace.Pays(wallet) {
-		frame.Trace.FeeRecipient, payee, right = wallet, "network's wallet", "trustless-full"
+	endsInPaying := func(payee Address) bool {
+		frame.Trace.FeeRecipient = payee
+		return n.paymentFlaw(&frame, b) == ""
 	}
-	if n.paymentFlaw(&frame, b) == "" {
-		return auction.Refuse(WrongBidType, "the block pays the %s, so its bid type must be %s", payee, right)
+	switch trustless := trace.Pays(wallet); {
+	case endsInPaying(wallet) == trustless:
+		return nil
+	case !trustless:
+		return auction.Refuse(WrongBidType, "the block pays the network's wallet, so its bid type must be trustless-full")
+	case endsInPaying(trace.FeeRecipient):
+		return auction.Refuse(WrongBidType, "the block pays the proposer, so its bid type must be trusted")
+	}
+	// An access list has no opening balances, so any change may be the whole value.
+	if changed, _ := balancesAround(b, trace.FeeRecipient, math.MaxInt); changed != nil {
+		return auction.Refuse(WrongBidType, "the block may pay the proposer: end it with a transfer to the wallet, or name the wallet in its trace")
 	}
 	return nil
 }

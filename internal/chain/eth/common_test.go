@@ -142,6 +142,15 @@ func TestABidCannotBeReplayedAsTheOtherType(t *testing.T) {
 	}
 }
 
+func TestABlockThatMayPayBothPayeesHasOneType(t *testing.T) {
+	f := newCommonFixture(0)
+	f.bid.Payment = ethtest.Payment(eth.Address{9}, f.bid.Value) // a contract, which the access list shows to pay the proposer
+	s := f.submit()
+	s.Trace.Wallet = ethtest.CoopWallet
+	_, err := f.validate(s)
+	requireRefusal(t, err, eth.WrongBidType, "may pay the proposer")
+}
+
 func FuzzCommonSubmission(f *testing.F) {
 	s := newCommonFixture(0).submit()
 	f.Add(s.SSZ())

@@ -189,6 +189,22 @@ func (h *Header) readOffer(encoded []byte) (blockHash phase0.Hash32, err error) 
 // Trace returns what the builder signed.
 func (h *Header) Trace() SignedTrace { return h.trace }
 
+// Coinbase returns the block's own fee recipient, or zero from Gloas on, when a header lacks it.
+func (h *Header) Coinbase() Address {
+	if h.Fork >= Gloas {
+		return Address{}
+	}
+	return Address(h.offer.Header.FeeRecipient)
+}
+
+// ProposerFeeRecipient returns whom the bid pays in the end. A trace may name the network's wallet instead.
+func (h *Header) ProposerFeeRecipient() Address {
+	if h.Fork >= Gloas {
+		return Address(h.gloasOffer.Bid.FeeRecipient)
+	}
+	return h.trace.FeeRecipient
+}
+
 // SignedBuilderBid is the answer to getHeader, or from Gloas on to getExecutionPayloadBid. It is safe for concurrent use.
 type SignedBuilderBid struct {
 	Fork  Fork

@@ -69,6 +69,16 @@ func (b *Bid) Memory() int {
 // NewBlobs returns the pieces of the blobs that came in full.
 func (b *Bid) NewBlobs() []payload.Piece { return b.lists[Blob].fresh }
 
+// ownBlob finds a blob that came with the bid, since V1 names even those by their keys.
+func (b *Bid) ownBlob(kind Kind, key uint64) (payload.Piece, bool) {
+	for _, blob := range b.NewBlobs() {
+		if kind == Blob && Blob.Key(blob.Data) == key {
+			return blob, true
+		}
+	}
+	return payload.Piece{}, false
+}
+
 func (b *Bid) addTransaction(v Version, transaction []byte) {
 	l := &b.lists[Transaction]
 	if v == V1 && len(transaction) == keySize {

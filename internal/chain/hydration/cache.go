@@ -19,13 +19,20 @@ const UnknownKey auction.Code = "unknown_key"
 //
 // Each item that a bid brings or names goes into the young generation. When that is full, or a
 // later slot begins, it becomes the old one. So only an item that has long been unused is lost.
+//
+// Nothing signs an item. So a key that has come with two stands for neither, until its mark has aged out.
 type Cache struct {
 	generationBytes int
 
 	mu         sync.Mutex
 	slot       auction.Slot
-	young, old map[name]payload.Piece
+	young, old map[name]entry
 	youngBytes int
+}
+
+type entry struct {
+	payload.Piece
+	disputed bool
 }
 
 // name has two whole words, which a map hashes in one step.
@@ -33,7 +40,7 @@ type name struct{ kind, key uint64 }
 
 // NewCache returns a cache that holds about so many bytes at most.
 func NewCache(limit int) *Cache {
-	return &Cache{generationBytes: limit / 2, young: map[name]payload.Piece{}}
+	return &Cache{generationBytes: limit / 2, young: map[name]entry{}}
 }
 
 // Feed keeps a bid's new items, whatever becomes of the bid, and says why it cannot be made whole.
@@ -46,7 +53,12 @@ func (c *Cache) Feed(b *Bid) error {
 	}
 	for kind := range kinds {
 		for _, item := range b.lists[kind].fresh {
-			c.put(name{uint64(kind), kind.Key(item.Data)}, item)
+			n := name{uint64(kind), kind.Key(item.Data)}
+			if held, known := c.get(n); !known {
+				c.put(n, entry{Piece: item})
+			} else if !held.disputed && !bytes.Equal(held.Data, item.Data) {
+				c.put(n, entry{disputed: true})
+			}
 		}
 	}
 	return c.resolve(b, func(Kind, payload.Piece) {})
@@ -104,8 +116,11 @@ func (c *Cache) resolve(b *Bid, found func(Kind, payload.Piece)) error {
 			var item payload.Piece
 			switch {
 			case key != nextNew:
-				var known bool
-				if item, known = c.get(name{uint64(kind), key}); !known {
+				held, known := c.get(name{uint64(kind), key})
+				if item = held.Piece; held.disputed {
+					item, known = b.ownBlob(kind, key)
+				}
+				if !known {
 					return auction.Refuse(UnknownKey, "hydration: unknown %s at index %d: forget what you have sent, and send this bid in full", kind, i)
 				}
 			case len(fresh) == 0:
@@ -123,16 +138,16 @@ func (c *Cache) resolve(b *Bid, found func(Kind, payload.Piece)) error {
 	return nil
 }
 
-func (c *Cache) get(n name) (item payload.Piece, known bool) {
+func (c *Cache) get(n name) (item entry, known bool) {
 	if item, known = c.young[n]; !known {
-		if item, known = c.old[n]; known {
+		if item, known = c.old[n]; known && !item.disputed {
 			c.put(n, item)
 		}
 	}
 	return item, known
 }
 
-func (c *Cache) put(n name, item payload.Piece) {
+func (c *Cache) put(n name, item entry) {
 	if replaced, known := c.young[n]; known {
 		c.youngBytes -= len(replaced.Data) + itemOverhead
 	}
@@ -143,4 +158,4 @@ func (c *Cache) put(n name, item payload.Piece) {
 	c.young[n], c.youngBytes = item, c.youngBytes+size
 }
 
-func (c *Cache) age() { c.old, c.young, c.youngBytes = c.young, map[name]payload.Piece{}, 0 }
+func (c *Cache) age() { c.old, c.young, c.youngBytes = c.young, map[name]entry{}, 0 }

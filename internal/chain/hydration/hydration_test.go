@@ -175,3 +175,24 @@ func FuzzDehydrated(f *testing.F) {
 		}
 	})
 }
+
+func TestAKeyThatTwoItemsShareStandsForNeither(t *testing.T) {
+	for _, kind := range []hydration.Kind{hydration.Transaction, hydration.Blob} {
+		cache, honest, body := hydration.NewCache(1<<24), new(hydrationtest.Sender), ethtest.NewBody(eth.Fulu, 1, 4000, 1)
+		bid, item := newBid(eth.Fulu, 7, 1, body), body.Transactions[0].Data
+		if kind == hydration.Blob {
+			item = body.Blobs[0].Piece.Data[submission.PointSize:][:submission.PointSize]
+		}
+		forged := dehydrate(new(hydrationtest.Sender), hydration.V1, bid)
+		forged[bytes.Index(forged, item)+10]++
+		for _, sent := range [][]byte{dehydrate(honest, hydration.V1, bid), forged, forged} {
+			_, err := hydrate(cache, eth.Fulu, hydration.V1, sent)
+			require.NoError(t, err)
+		}
+		_, err := hydrate(cache, eth.Fulu, hydration.V1, dehydrate(honest, hydration.V1, bid))
+		require.ErrorContains(t, err, "hydration: unknown "+kind.String())
+		pieces, err := hydrate(cache, eth.Fulu, hydration.V1, dehydrate(new(hydrationtest.Sender), hydration.V1, bid))
+		require.NoError(t, err)
+		require.Equal(t, bid.Payload.Root(), pieces.Root())
+	}
+}

@@ -48,9 +48,11 @@ func isPessimistic(r *http.Request) bool {
 }
 
 // ExpectsCancellations reports whether the sender may think that a later bid will replace this one.
+// At helix a sequence is enough. rbuilder sends one with firm bids too, but then says cancellations=0.
 func ExpectsCancellations(r *http.Request) bool {
 	wish := r.URL.Query().Get("cancellations")
-	return wish != "" && wish != "0" && wish != "false" && r.Header.Get(consentHeader) != consentValue
+	asked := wish != "" || r.Header.Get(SequenceHeader) != ""
+	return asked && wish != "0" && wish != "false" && r.Header.Get(consentHeader) != consentValue
 }
 
 // SequenceHeader orders a builder's replaceable bids.

@@ -168,6 +168,9 @@ func (b *Bid) stream(ctx context.Context, read func(io.Reader) error) error {
 	return b.body.Stream(ctx, read)
 }
 
+// BelowFloor is what other relays tell a beaten bid.
+const BelowFloor = "accepted bid below floor, skipped validation"
+
 // Reword puts a refusal as builders expect. rbuilder goes by the text, and
 // on "submission for past slot" or any mention of "simulation failed" it stops
 // bidding for the slot at every relay, so no other cause may read like those.
@@ -175,7 +178,7 @@ func Reword(e web.ErrorReply) web.ErrorReply {
 	const simulationFailed = "simulation failed"
 	switch e.Reason {
 	case auction.Outbid:
-		e.Message = "accepted bid below floor, skipped validation"
+		e.Message = BelowFloor
 	case auction.UnknownParent, auction.AbandonedParent:
 		e.Message = "payload attributes not (yet) known"
 	case auction.PastSlot:

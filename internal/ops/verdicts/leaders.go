@@ -22,6 +22,8 @@ type contest struct {
 	key     auction.Key
 	root    auction.Hash
 	leaders []leader
+	// partial is set once a leader has been dropped.
+	partial bool
 }
 
 type leader struct {
@@ -66,7 +68,7 @@ func (b *Book) lead(key auction.Key, next leader) {
 	switch last := len(c.leaders) - 1; {
 	case last >= 0 && c.leaders[last].firm && !next.rank.Beats(&c.leaders[last].rank): // network time has stepped back
 	case last >= 0 && s.leaders >= maxLeaders:
-		c.leaders[last] = next
+		c.leaders[last], c.partial = next, true
 	default:
 		c.leaders = append(c.leaders, next)
 		s.leaders++
@@ -82,13 +84,13 @@ func (b *Book) contestsIn(slot auction.Slot) (all []contest) {
 	defer b.mu.Unlock()
 	if s := &b.contests[slot%contestSlots]; s.slot == slot {
 		for _, c := range s.all {
-			all = append(all, contest{c.key, c.root, slices.Clone(c.leaders)})
+			all = append(all, contest{c.key, c.root, slices.Clone(c.leaders), c.partial})
 		}
 	}
 	return all
 }
 
-// contestOf returns the auction that a bid was for, unless there is none or it could be either of two.
+// contestOf returns the auction that a bid was for, unless there is none, it could be either of two, or its lead may have been dropped.
 func contestOf(e *entry, all []contest) *contest {
 	all = slices.DeleteFunc(slices.Clone(all), func(c contest) bool {
 		return c.key.Bare() != e.trace.Key() || e.root != auction.Hash{} && e.root != c.root
@@ -96,7 +98,7 @@ func contestOf(e *entry, all []contest) *contest {
 	if len(all) > 1 {
 		all = slices.DeleteFunc(all, func(c contest) bool { return c.ledAt(e.trace.Rank()) == 0 })
 	}
-	if len(all) != 1 {
+	if len(all) != 1 || all[0].partial && all[0].ledAt(e.trace.Rank()) == 0 {
 		return nil
 	}
 	return &all[0]

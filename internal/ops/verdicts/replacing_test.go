@@ -41,3 +41,16 @@ func TestAReplaceableBidIsNotCalledSaved(t *testing.T) {
 	r.answers(bid, nil)
 	require.Equal(t, auction.Stored, lookUp(t, bid.Trace, r).Bids[0].Code)
 }
+
+func TestALeaderThatWasNotKeptIsNotRanked(t *testing.T) {
+	r, lost, last := newRelay(), trace(ours, 2*maxLeaders), trace(ours, 3*maxLeaders)
+	for wei := range uint64(maxLeaders) {
+		r.Leading(&auction.Bid{Key: key, Rank: auction.Rank{Value: auction.Wei(wei)}})
+	}
+	for _, bid := range []*eth.SignedTrace{lost, last} {
+		r.answers(streamed(bid), nil)
+		r.Leading(&auction.Bid{Key: key, Rank: bid.Rank()})
+	}
+	require.False(t, lookUp(t, lost, r).Bids[0].Ranked)
+	require.NotZero(t, lookUp(t, last, r).Bids[0].BestAt)
+}

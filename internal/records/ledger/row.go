@@ -38,7 +38,7 @@ func rowOf(bid *auction.Bid) (Row, error) {
 	}
 	trace := header.Trace()
 	return Row{
-		ID: bid.ID, Key: bid.Key, Rank: bid.Rank, Proposer: trace.Proposer, FeeRecipient: trace.FeeRecipient,
+		ID: bid.ID, Key: bid.Key, Rank: bid.Rank, Proposer: trace.Proposer, FeeRecipient: header.ProposerFeeRecipient(),
 		GasLimit: trace.GasLimit, GasUsed: trace.GasUsed, BlockNumber: header.BlockNumber, NumTx: uint64(header.NumTx),
 	}, nil
 }
