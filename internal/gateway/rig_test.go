@@ -70,6 +70,7 @@ type relay struct {
 
 	judge          atomic.Pointer[judge]
 	offers         atomic.Int64
+	turnedAway     atomic.Int64
 	saved          chan payload.Payload
 	blobs          chan payload.Piece
 	revoked        atomic.Pointer[trust.Revoked]
@@ -133,8 +134,8 @@ func (r *relay) ConsentsToFirmBids(auction.PublicKey) bool { return r.firm.Load(
 func (r *relay) Ready() error                { return r.tops.Ready() }
 func (r *relay) Serves(key auction.Key) bool { return r.tops.Serves(key) }
 
-func (*relay) TurnedAway(*ingest.Offer, error) {}
-func (*relay) Duties() ([]ingest.Duty, error)  { return []ingest.Duty{{Slot: slot}}, nil }
+func (r *relay) TurnedAway(*ingest.Offer, error) { r.turnedAway.Add(1) }
+func (*relay) Duties() ([]ingest.Duty, error)    { return []ingest.Duty{{Slot: slot}}, nil }
 
 func (*relay) ConfirmRegistrations(context.Context, []ingest.Duty) error { return nil }
 

@@ -160,3 +160,13 @@ func TestNoBidGetsTheRefusalOfAnEarlierLogin(t *testing.T) {
 		f.requireSaved(t, smallBid(r.network), r)
 	})
 }
+
+func TestABidThatARelayRefusesForAHeaderHasAVerdict(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Gloas))
+		for header, code := range map[string]auction.Code{wholebody.BidTypeHeader: eth.WrongBidType, wholebody.HydrateHeader: auction.Malformed} {
+			r.direct.Post(t, wholebody.Path, withHeader(webtest.SendSSZ, header, "native"), commonBid(r.network, 0, 1).SSZ()).RequireRefusal(t, http.StatusBadRequest, code)
+		}
+		require.EqualValues(t, 2, r.turnedAway.Load())
+	})
+}

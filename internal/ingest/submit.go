@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync/atomic"
@@ -21,18 +22,19 @@ func (a *API) submitBlock(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *API) submit(r *http.Request, body *web.Body) error {
+	var dehydrated error
 	if wholebody.IsDehydrated(r) {
-		return wholebody.ErrDehydrated
+		dehydrated = wholebody.ErrDehydrated
 	}
 	bid, err := wholebody.Open(r, body, a.mux)
 	if err != nil {
-		return err
+		return cmp.Or(dehydrated, err)
 	}
 	err = bid.Check(a.backend.Network())
 	if wholebody.ExpectsCancellations(r) && !a.backend.ConsentsToFirmBids(bid.Trace.Builder) {
 		err = a.byTheList(wholebody.ErrNoCancellations)
 	}
-	if err != nil {
+	if err = cmp.Or(dehydrated, err); err != nil {
 		a.backend.TurnedAway(&Offer{Trace: bid.Trace, ParentRoot: bid.Trace.ParentRoot, Sender: body.Client.Sender()}, err)
 		return err
 	}

@@ -6,6 +6,6 @@
 
 **Cause.** A relay that has announced no leader announces no vacancy, and the gateway keeps the last top bid.
 
-**Open.** No fix has been tried.
+**Fix.** A relay announces an empty auction whose lanes have any step. That also covers an auction that returns, after a reorg, without its replaced bid.
 
-**Test.** None yet.
+**Test.** `TestARelayThatNeverSawTheWithdrawnBidAnnouncesTheVacancyOnce` fails without the fix.

@@ -58,7 +58,7 @@ type Server struct {
 	Notes Notes
 
 	waiting []*request
-	// leaders has, for each slot and parent, the bid last announced as Leading.
+	// leaders has, for each slot and parent, the bid last announced as Leading, or a cut with the key of the auction that was Vacant.
 	leaders map[auction.Key]*auction.Bid
 }
 
@@ -187,16 +187,26 @@ func (s *Server) announceLeader(a *window.Auction) {
 		h.WakeAt(h.Now + wait)
 	}
 	winner, last := a.Lanes().Winner(a.Key, &a.Register, h.NetworkTime, h.Now), s.leaders[a.Key.Bare()]
-	if winner == last || winner == nil && !last.Replaceable() {
+	if winner != nil && winner == last || winner == nil && !s.isNewlyVacant(a, last) {
 		return
 	}
 	if choice := s.gossip.Choose(a.Key); choice.Auction == a && s.whyNotServe(a.Key.Slot, choice) == nil {
 		if s.leaders[a.Key.Bare()] = winner; winner == nil {
+			vacancy := auction.Cut(a.Key, auction.PublicKey{}, 1)
+			vacancy.Key, s.leaders[a.Key.Bare()] = a.Key, vacancy
 			h.Emit(Vacant{Key: a.Key})
 		} else {
 			h.Emit(Leading{Bid: winner})
 		}
 	}
+}
+
+// isNewlyVacant reports whether an empty auction may have lost a bid, which another relay or an earlier run may have announced.
+func (s *Server) isNewlyVacant(a *window.Auction, last *auction.Bid) bool {
+	if last.Replaceable() {
+		return !last.IsCut() || last.Key != a.Key
+	}
+	return slices.ContainsFunc(a.Lanes(), func(lane *register.Register) bool { return lane.Winner(s.host.NetworkTime, s.host.Now).Bid != nil })
 }
 
 // Waiting returns the number of queries in hand.

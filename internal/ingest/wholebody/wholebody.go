@@ -63,18 +63,20 @@ type Bid struct {
 	request *http.Request
 	body    *web.Body
 	fork    eth.Fork
-	text    []byte // JSON that was read to its end in search of the trace
+	// wrongType waits for Check, so that its refusal has a trace.
+	wrongType error
+	text      []byte // JSON that was read to its end in search of the trace
 	// anotherWaits is set by Waiting.
 	anotherWaits func() bool
 }
 
 // Open reads as little of a body as it can. If the trace is not at its start, the search takes a turn on mux.
 func Open(r *http.Request, body *web.Body, mux *web.Mux) (*Bid, error) {
-	trustless, err := IsTrustless(r.Header.Get(BidTypeHeader))
-	if err := cmp.Or(body.Open(MaxSSZBytes(IsDehydrated(r)), MaxJSONBytes), err); err != nil {
+	trustless, wrongType := IsTrustless(r.Header.Get(BidTypeHeader))
+	if err := body.Open(MaxSSZBytes(IsDehydrated(r)), MaxJSONBytes); err != nil {
 		return nil, err
 	}
-	b := &Bid{Trustless: trustless, Pessimistic: isPessimistic(r), request: r, body: body}
+	b := &Bid{Trustless: trustless, Pessimistic: isPessimistic(r), request: r, body: body, wrongType: wrongType}
 	return b, b.readTrace(mux)
 }
 
@@ -113,7 +115,7 @@ func (b *Bid) Check(network *eth.Network) (err error) {
 	if b.fork, err = network.ForkAt(b.Trace.Slot); err != nil {
 		return err
 	}
-	return web.CheckVersion(b.request, b.fork)
+	return cmp.Or(b.wrongType, web.CheckVersion(b.request, b.fork))
 }
 
 // Fork is known once Check has passed.
