@@ -39,7 +39,9 @@ func (r *Relay) inquire(q collateral.Inquiry) {
 	if err != nil {
 		r.log.Warn("could not search for a block that was sold on collateral", "slot", q.Slot, "error", err)
 	}
-	for _, finding := range q.Conclude(collateral.Evidence{Valid: valid, Staged: staged, Lost: r.hasLost, Paid: r.hasPaid, AwaitsVerdict: r.builders.AwaitsVerdict, Simulate: r.rerun}) {
+	for _, finding := range q.Conclude(collateral.Evidence{
+		Valid: valid, Staged: staged, Lost: r.hasLost, Underpays: r.underpays, Paid: r.hasPaid, AwaitsVerdict: r.builders.AwaitsVerdict, Simulate: r.rerun,
+	}) {
 		r.perform(finding)
 	}
 }
@@ -48,6 +50,12 @@ func (r *Relay) hasLost(bid *auction.Bid) bool {
 	header, err := eth.ParseHeader(bid)
 	sold, found := r.ledger.DeliveredIn(bid.Key.Slot)
 	return err == nil && found && sold.Proposer == header.Trace().Proposer && sold.Rank.BlockHash != bid.Rank.BlockHash
+}
+
+func (r *Relay) underpays(bid *auction.Bid) bool {
+	_, pieces, unread := r.store.Get(bid.Ref())
+	header, err := eth.ParseHeader(bid)
+	return cmp.Or(unread, err) == nil && r.network.CheckPayment(header.Fork, pieces) != nil
 }
 
 func (r *Relay) hasPaid(bid *auction.Bid) bool {

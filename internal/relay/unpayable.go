@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,9 +10,22 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+	"github.com/tollgate-relay/tollgate/internal/records/quorum"
 )
 
 const judgeLeadersEvery = 50 * time.Millisecond
+
+// branch names the block on which a slot's duties depend.
+type branch struct {
+	Slot auction.Slot
+	Root auction.Hash
+}
+
+const askBranch rpc.Procedure[branch, struct{}] = "beacon.branch"
+
+var errOtherBranch = errors.New("its duties are another branch's")
 
 // leaders finds the replaceable Gloas winners that can no longer pay their proposers, so that voters cut them.
 // That may take a read of a quorum, and so cannot be done under the protocol's lock.
@@ -30,6 +44,7 @@ func (l *leaders) whyUnpayable(bid *auction.Bid) *auction.Refusal {
 }
 
 func (r *Relay) judgeLeaders(ctx context.Context) {
+	tellBranch(r.calls, r.beacon.DependentRoot)
 	for range wait.Every(ctx, judgeLeadersEvery) {
 		found := map[auction.Hash]*auction.Refusal{}
 		for key, leader := range r.leaders.byParent.Range {
@@ -43,7 +58,7 @@ func (r *Relay) judgeLeaders(ctx context.Context) {
 	}
 }
 
-// checkPayment leaves out the doubts about the stake that may be this relay's alone, such as its roster file's.
+// checkPayment leaves out the doubts that may be this relay's alone, such as those of its roster file or its own beacon nodes.
 func (r *Relay) checkPayment(ctx context.Context, bid *auction.Bid) error {
 	header, err := eth.ParseHeader(bid)
 	if err != nil {
@@ -55,5 +70,28 @@ func (r *Relay) checkPayment(ctx context.Context, bid *auction.Bid) error {
 	if offer.Staked && book.Book().Stopped() && book.ConfirmBook(ctx, 0) == nil && book.Book().Stopped() {
 		return auction.Refuse(auction.Unavailable, "the best bid is being withdrawn, as the stake has stopped")
 	}
-	return r.checkWishes(bid.Key, offer)
+	own := branch{bid.Key.Slot, r.beacon.DependentRoot(bid.Key.Slot)}
+	if err := r.checkWishes(bid.Key, offer); err != nil && own.Root == r.beacon.DependentRoot(own.Slot) && own.hasQuorum(ctx, r.calls, book.Roster(), r.setup.Self.ID) {
+		return err
+	}
+	return nil
+}
+
+func tellBranch(peers rpc.Peers, dependentRoot func(auction.Slot) auction.Hash) {
+	askBranch.Handle(peers, func(_ context.Context, _ roster.RelayID, b branch) (_ struct{}, err error) {
+		if dependentRoot(b.Slot) != b.Root {
+			err = errOtherBranch
+		}
+		return struct{}{}, err
+	})
+}
+
+func (b branch) hasQuorum(ctx context.Context, peers rpc.Peers, members *roster.Roster, self roster.RelayID) bool {
+	_, err := quorum.Call(ctx, members.AllVoters(), members.IsQuorum, 0, func(voter roster.RelayID) (struct{}, error) {
+		if voter == self {
+			return struct{}{}, nil
+		}
+		return askBranch.Call(ctx, peers, voter, b)
+	})
+	return err == nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
 // Those who took a lien, or knew its block's verdict, may have been cut off or restarted. So every relay
@@ -26,7 +27,7 @@ type Inquiry struct {
 	auction.Pledge
 	// pledged is the ID of the copy that was served, and parentRoot its auction's, if this relay still knows both.
 	pledged, parentRoot auction.Hash
-	imported            bool
+	imported, enveloped bool
 }
 
 // Import is an effect: a beacon node has executed a lien's block, so only a verdict on its payment can prove a debt.
@@ -38,6 +39,8 @@ type Evidence struct {
 	Valid, Staged []*auction.Bid
 	// Lost reports whether the records show another payload as delivered to the bid's proposer.
 	Lost func(*auction.Bid) bool
+	// Underpays reports whether a copy is seen to lack the payment that a pledge must show.
+	Underpays func(*auction.Bid) bool
 	// Paid reports whether the chain has the block, and the bid's payment went through.
 	Paid func(*auction.Bid) bool
 	// AwaitsVerdict reports whether the lien still stands, and its block is not known to have failed.
@@ -56,7 +59,8 @@ func (q Inquiry) Conclude(e Evidence) (findings []host.Effect) {
 	if at := slices.IndexFunc(copies, func(bid *auction.Bid) bool { return bid.ID == q.pledged }); at >= 0 {
 		copies = copies[at : at+1]
 	}
-	if slices.ContainsFunc(copies, e.Paid) {
+	neverPledged := func(bid *auction.Bid) bool { return q.hasItsPayment(bid) && e.Underpays(bid) }
+	if len(e.Valid) > 0 && slices.ContainsFunc(copies, neverPledged) || slices.ContainsFunc(copies, e.Paid) {
 		return discharge
 	}
 	if q.imported {
@@ -71,13 +75,17 @@ func (q Inquiry) Conclude(e Evidence) (findings []host.Effect) {
 			return discharge
 		case refusal.Code != auction.SimulationFailed:
 			return findings
-		// Any other copy may be a stranger's, or never have been served. The builder may have been reinstated meanwhile.
-		case bid.ID == q.pledged && e.AwaitsVerdict(q.Pledge):
+		case !e.AwaitsVerdict(q.Pledge): // the builder has been reinstated meanwhile
+		// Any other fault of another copy may be in a stranger's blobs.
+		case bid.ID == q.pledged, q.hasItsPayment(bid) && trust.IsOnPayment(refusal.Detail) && !e.Underpays(bid):
 			return append(findings, Forfeit{Bid: bid, Verdict: refusal.Detail})
 		}
 	}
 	return findings
 }
+
+// hasItsPayment reports whether a copy must pay just what the pledge must. From Gloas on a replay can name another payee.
+func (q Inquiry) hasItsPayment(bid *auction.Bid) bool { return !q.enveloped && bid.Rank == q.Rank }
 
 // answersFor reports whether a pledge is good if another bid of its block is.
 func answersFor(bid *auction.Bid, p auction.Pledge) bool { return !p.Rank.Beats(&bid.Rank) }
@@ -104,7 +112,7 @@ func (k *Keeper) inquire() {
 }
 
 func (k *Keeper) inquiryInto(p auction.Pledge) Inquiry {
-	q := Inquiry{Pledge: p, imported: slices.ContainsFunc(k.liens, func(l *lien) bool { return l.Pledge == p && k.node.Imported(l.claim) })}
+	q := Inquiry{Pledge: p, enveloped: k.PayloadDue(p.Slot) > 0, imported: slices.ContainsFunc(k.liens, func(l *lien) bool { return l.Pledge == p && k.node.Imported(l.claim) })}
 	for _, r := range k.window.RecordsOf(p.Slot, p.Rank.BlockHash) {
 		if a := k.window.Find(r.Bid.Key); r.Bid.Pledged && r.Bid.Rank == p.Rank && a.IsOpen() {
 			q.pledged, q.parentRoot = r.Bid.ID, k.ParentRootOf(*a.Opening)

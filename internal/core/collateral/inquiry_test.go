@@ -37,6 +37,7 @@ func TestAnyGoodCopyEndsALienAndOnlyThePledgedOneForfeits(t *testing.T) {
 		require.Equal(t, c.want, q.Conclude(Evidence{
 			Valid: c.valid, Staged: c.staged,
 			Lost:          func(*auction.Bid) bool { return false },
+			Underpays:     func(*auction.Bid) bool { return false },
 			Paid:          func(bid *auction.Bid) bool { return bid == c.paid },
 			AwaitsVerdict: func(auction.Pledge) bool { return !c.condemned },
 			Simulate: func(bid *auction.Bid, _ auction.Hash) *auction.Refusal {
@@ -47,4 +48,25 @@ func TestAnyGoodCopyEndsALienAndOnlyThePledgedOneForfeits(t *testing.T) {
 			},
 		}), name)
 	}
+}
+
+func TestAnyCopyAtALiensValueSpeaksForItsPayment(t *testing.T) {
+	const unpaid = "could not verify proposer payment"
+	passed, raise := &auction.Bid{Rank: auction.Rank{Value: auction.Wei(50)}}, &auction.Bid{ID: auction.Hash{1}, Rank: auction.Rank{Value: auction.Wei(51)}}
+	conclude := func(underpays, enveloped bool, valid ...*auction.Bid) []host.Effect {
+		no := func(*auction.Bid) bool { return false }
+		return Inquiry{Pledge: raise.Pledge(), enveloped: enveloped}.Conclude(Evidence{
+			Valid: valid, Staged: []*auction.Bid{raise}, Lost: no, Paid: no,
+			Underpays:     func(*auction.Bid) bool { return underpays },
+			AwaitsVerdict: func(auction.Pledge) bool { return true },
+			Simulate: func(*auction.Bid, auction.Hash) *auction.Refusal {
+				return auction.Refuse(auction.SimulationFailed, unpaid)
+			},
+		})
+	}
+	require.Equal(t, []host.Effect{Discharge{raise.Pledge()}}, conclude(true, false, passed), "it was never pledged")
+	require.Equal(t, []host.Effect{Forfeit{Bid: raise, Verdict: unpaid}}, conclude(false, false), "its payment failed")
+	require.Empty(t, conclude(true, false), "the block has passed at no value")
+	require.Empty(t, conclude(true, true, passed), "the copy may name another payee")
+	require.Empty(t, conclude(false, true))
 }

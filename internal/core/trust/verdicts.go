@@ -21,11 +21,14 @@ func (d Decision) condemns(sold Evidence, imported bool) bool {
 	switch bid := d.Evidence; {
 	case bid.BlockHash != sold.BlockHash || slices.ContainsFunc(harmless, d.says):
 		return false
-	case d.says("payment"):
+	case IsOnPayment(d.Note):
 		return lesser(bid.Value, sold.Value) == bid.Value
 	}
 	return !imported
 }
+
+// IsOnPayment reports whether a verdict says that a block does not pay what it bids.
+func IsOnPayment(verdict string) bool { return Decision{Note: verdict}.says("payment") }
 
 // VerdictAt returns the note for a forfeit at a relay.
 func VerdictAt(relay, verdict string) string {

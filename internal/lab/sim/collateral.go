@@ -182,10 +182,11 @@ func (p *process) discharge(e collateral.Discharge) {
 	}
 }
 
-// inquire has no receipts to go by, so that no hold's end rests on them.
+// inquire has no receipts or transactions to go by, so that no hold's end rests on them.
 func (p *process) inquire(q collateral.Inquiry) {
 	w := p.world
-	e := collateral.Evidence{Paid: func(*auction.Bid) bool { return false }, AwaitsVerdict: p.book.AwaitsVerdict}
+	unseen := func(*auction.Bid) bool { return false }
+	e := collateral.Evidence{Paid: unseen, Underpays: unseen, AwaitsVerdict: p.book.AwaitsVerdict}
 	e.Valid, e.Staged = p.copiesOf(q.Slot, q.Rank.BlockHash)
 	e.Lost = func(b *auction.Bid) bool {
 		return slices.ContainsFunc(w.ledger.recorded, func(sold *bid) bool {
