@@ -69,7 +69,6 @@ type slotState struct {
 	announcements map[auction.Hash]*announcement
 	// sightings are the blocks that this relay's beacon nodes have had.
 	sightings []Sighting
-	suspicion Suspicion
 }
 
 // New returns a Deliverer that remembers nothing.
