@@ -13,6 +13,7 @@ var tablesMutants = []mutant{
 	{"a table counts only while it is whole", TableRead, copyRules, "return c.lasting.Whole && !c.handingOver()", "return !c.handingOver()"},
 	{"a table waits for the old voters' writes", TableRead, copyRules, "&& !c.handingOver() && c.IsSure()", "&& c.IsSure()"},
 	{"a table waits while the old roster is in hand", TableRead, copyRules, "(owed || c.relay.now", "(owed && false || c.relay.now"},
+	{"a table waits for a roster that is retired", TableRead, relayRules, "cmp.Or(v.Previous, v.Retired)", "cmp.Or(v.Previous)"},
 	{"a table in a restored folder is not whole", TableRead, copyRules, "Lasting{Whole: !doubted}", "Lasting{Whole: true}"},
 	{"a table that may be put back is withheld", TableRead, copyRules, "return !facts.Withheld && (!facts.Recovering || !facts.View.Roster.Votes(c.self))", "return facts != nil"},
 	{"a table confirms nothing until its relay has recovered", TableRead, copyRules, "return !c.relay.facts.Withheld && !c.relay.facts.Recovering", "return c.IsSure()"},

@@ -126,6 +126,8 @@ var stories = map[string]string{
 	"a voter with a partial table is no proof of notices":      "TestAVoterThatHasLostItsTableIsNoProofOfTheBans",
 	"a table waits for the old voters' writes":                 "TestTablesWaitForTheOnlyOldVoterWithAWrite",
 	"a table waits while the old roster is in hand":            "TestTablesWaitForTheOnlyOldVoterWithAWrite",
+	"a table's condition holds for one life":                   "TestTablesAreNotRefilledByACopyThatHasSinceBeenDamaged",
+	"a table waits for a roster that is retired":               "TestTablesWaitForAnOldVoterThoughItsRosterIsRetired",
 	"a table that is damaged is handed over again":             "TestTablesWaitForTheOnlyOldVoterWithAWrite",
 	"a bid that makes way leaves its replacement":              "TestABidThatMakesWayLeavesItsReplacement",
 	"a cut needs a quorum's votes":                             "TestAReplacementThatNoQuorumHearsIsRefused",

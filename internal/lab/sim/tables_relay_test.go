@@ -133,23 +133,25 @@ func (p *tableRun) writeQuorum(data tableData, reliedOn bool, done func(held tab
 // pull compares, and then fetches from whichever run of the peer is there by then.
 func (p *tableRun) pull(id roster.RelayID) {
 	w, round, question := p.world, p.copy.Round(), p.copy.Ask()
-	fetch := func(theirs standing.Condition) {
-		peer := w.relays[id].run
-		p.send(peer, func() {
-			data := peer.disk.tableData
-			if peer.copy.Lives(theirs.Life) {
-				peer.send(p, func() {
-					if p.disk.tableData = p.disk.merge(data); p.copy.TookIn(round, id, theirs) && id%3 != p.id%3 {
-						p.reachedAt = w.now
-					}
-				})
-			}
-		})
-	}
 	if peer := w.relays[id].run; peer != p {
 		p.send(peer, func() {
 			theirs := peer.copy.Answer(question, w.now-peer.reachedAt < 12*time.Second)
-			peer.send(p, func() { fetch(theirs) })
+			peer.send(p, func() { p.fetch(id, round, theirs) })
 		})
 	}
+}
+
+func (p *tableRun) fetch(id roster.RelayID, round int, theirs standing.Condition) {
+	w := p.world
+	peer := w.relays[id].run
+	p.send(peer, func() {
+		data := peer.disk.tableData
+		if peer.copy.Lives(theirs.Life) {
+			peer.send(p, func() {
+				if p.disk.tableData = p.disk.merge(data); p.copy.TookIn(round, id, theirs) && id%3 != p.id%3 {
+					p.reachedAt = w.now
+				}
+			})
+		}
+	})
 }

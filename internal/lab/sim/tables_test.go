@@ -110,6 +110,39 @@ func (w *tableWorld) cutOffTheOnlyOldVoterWithAWrite() {
 	require.Equal(t, 1, w.counts["read"], "only the read after the cut is answered")
 }
 
+// A voter says that it is whole, and loses its records before they are fetched. The write's last holder is cut off.
+func TestTablesAreNotRefilledByACopyThatHasSinceBeenDamaged(t *testing.T) {
+	w := newTableWorld(t, 0, map[string]int{})
+	var members []roster.Member
+	for id := range roster.RelayID(5) {
+		w.relays = append(w.relays, &tableRelay{id: id, disk: blankTable()})
+		members = append(members, roster.Member{ID: id, Region: roster.Region(id), Voter: true})
+	}
+	seated, err := roster.New(members)
+	require.NoError(t, err)
+	w.rosters = append(w.rosters, seated)
+	settle := func() { w.runUntil(w.now + 10*time.Second) }
+	w.heal()
+	settle()
+	asker, source, last := w.relays[0], w.relays[1], w.relays[2]
+	asker.side, source.side, last.side = 1, 1, 1
+	asker.run.write()
+	settle()
+	require.Equal(t, 1, w.counts["write"])
+	asker.side, source.side = 0, 0
+	w.lose(asker, "damage")
+	theirs := source.run.copy.Answer(asker.run.copy.Ask(), true)
+	w.lose(source, "damage")
+	asker.run.fetch(source.id, asker.run.copy.Round(), theirs)
+	for range 2 {
+		settle()
+		asker.run.read()
+		settle()
+		w.heal()
+	}
+	require.Equal(t, 1, w.counts["read"], "only the read after the cut is answered")
+}
+
 func TestTablesKeepEveryConfirmedWrite(t *testing.T) {
 	sideBySide(t)
 	counts := map[string]int{}
