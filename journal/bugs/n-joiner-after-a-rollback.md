@@ -22,6 +22,6 @@ If such peers are a quorum of their roster, or cannot be asked, the relay gives 
 
 **A mistake on the way.** The first build also waited for the relay's own chain, and so dropped the payloads that it sent to its own disk. On running relays a bare quorum then refused bids in a successor's first slots. The simulator passed it.
 
-**What is left.** Kept folders that are a quorum of the abandoned roster can serve it alone. That is the wrong `recover` of [K15](k15-revived-roster.md).
+**What is left.** Kept folders that are a quorum of the abandoned roster can serve it alone. That is the wrong `recover` of [K15](k15-revived-roster.md). A wiped voter can [make up that quorum](k22-kept-and-wiped.md).
 
 **Cost.** A change begins up to 250 ms and a round trip later, and each voter asks each member one question. `voter.json` has one more field, which v0.6.0 ignores.

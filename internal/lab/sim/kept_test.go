@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -65,4 +67,19 @@ func TestAFolderKeptThroughARollbackBringsNoHandoverBack(t *testing.T) {
 		w.violate(OneRoster, "the second roster takes over from slot %d, which the first has served", from)
 	}
 	require.Empty(t, w.progress(2).Note)
+}
+
+func TestAKeptFolderAndAWipedVoterBringNoHandoverBack(t *testing.T) {
+	w := smallCoop(t, 1)
+	w.goBackOn(w.successor(1, 2, 4), 1)
+	w.heal(only(w.relays[1]))
+	w.passSlots(2)
+	require.EqualValues(t, 1, w.progress(4).Version)
+	w.rebuild(w.relays[2], ms)
+	w.passSlots(4)
+	var breach error
+	if w.progress(4).Version > 1 {
+		breach = errors.New("the abandoned roster has taken over")
+	}
+	knownbug.Expect(t, "K22", breach)
 }
