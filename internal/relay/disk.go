@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
@@ -18,7 +20,7 @@ const diskPoll = 250 * time.Millisecond
 
 func (r *Relay) persist(job replication.Persist) {
 	// The entry relay's list may be behind, but every quorum has a voter that knows of a confirmed ban.
-	if r.builders.Standing(job.Bid.Rank.Builder).Banned() {
+	if r.builders.Standing(job.Bid.Rank.Builder).Banned() || r.isOfAnotherFork(job.Bid) {
 		r.driver.step(node.Persisted{Persist: job})
 		return
 	}
@@ -38,6 +40,13 @@ func (r *Relay) persist(job replication.Persist) {
 	if err != nil {
 		r.log.Warn("could not store a bid", "slot", job.Bid.Key.Slot, "error", err)
 	}
+}
+
+// isOfAnotherFork catches an entry relay whose nodes have missed a fork. Its bid could not be signed, and once saved would hide every lower one.
+func (r *Relay) isOfAnotherFork(bid *auction.Bid) bool {
+	fork, _ := r.network.ForkAt(bid.Key.Slot)
+	header, err := eth.ParseHeader(bid)
+	return err == nil && header.Fork != fork
 }
 
 func (r *Relay) lookUp(lookup delivery.Lookup) {

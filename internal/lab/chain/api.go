@@ -91,7 +91,7 @@ func (s *Server) getGenesis(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *Server) getSpec(w http.ResponseWriter, _ *http.Request) {
-	n, forks := s.plan.network, s.plan.foretoldForks()
+	n, forks := s.plan.network, s.forks()
 	var blobSchedule []object
 	for _, limit := range n.BlobSchedule {
 		blobSchedule = append(blobSchedule, object{"EPOCH": text(limit.Epoch), "MAX_BLOBS_PER_BLOCK": text(limit.MaxBlobs)})
@@ -133,7 +133,7 @@ func (s *Server) getForkSchedule(w http.ResponseWriter, _ *http.Request) {
 		fork(early.version, early.epoch)
 	}
 	for f := range eth.Forks() {
-		if at, scheduled := s.plan.foretoldForks().Forks[f]; scheduled {
+		if at, scheduled := s.forks().Forks[f]; scheduled {
 			fork(at.Version, at.Epoch)
 		}
 	}

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
@@ -40,6 +42,7 @@ type Server struct {
 	options ServerOptions
 	// deniesDuties is set by DenyDuties, deniesBlocks by DenyBlocks, and peerless by LosePeers.
 	deniesDuties, deniesBlocks, peerless atomic.Bool
+	keptForks                            atomic.Pointer[eth.Schedule]
 
 	mu sync.Mutex
 	// current is the latest step emitted.
@@ -191,3 +194,8 @@ func (s *Server) recordStep(st step) {
 	}
 	record(history.Opened, st.opens.Key())
 }
+
+// MissUpgrades has the node go on giving the fork dates that it gives now.
+func (s *Server) MissUpgrades() { s.keptForks.Store(s.forks()) }
+
+func (s *Server) forks() *eth.Schedule { return cmp.Or(s.keptForks.Load(), s.plan.foretoldForks()) }
