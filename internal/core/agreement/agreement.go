@@ -99,11 +99,6 @@ func (w *Words) Reach(moment message.Milli) bool {
 	return w.isQuorum(w.reaching(moment))
 }
 
-// AllReach reports whether every voter's has.
-func (w *Words) AllReach(moment message.Milli) bool {
-	return bits.OnesCount64(w.reaching(moment)) == len(w.spans)
-}
-
 func (w *Words) reaching(moment message.Milli) Voters {
 	return w.whose(func(s span) bool { return moment < s.until })
 }

@@ -16,34 +16,19 @@ import (
 // already, it echoes late, from the first that it has not. That is always safe, but voters then differ, and a relay
 // needs more of their words. If the ones that it needs are dead, it refuses. So a voter keeps its word short of any step that may be on its way.
 
-// caution is how far ahead a voter speaks, and how much later than its link explains a stamp may come and still be echoed on time.
-type caution struct{ lead, lateness message.Milli }
-
-var (
-	// While every voter speaks, any difference between them is settled by the rest, so a voter goes for short waits.
-	bold = caution{lead: 100, lateness: 50}
-	// Otherwise it may not be. A bid's Valid comes about this lead before the bid is visible.
-	wary = caution{lead: 30, lateness: 60}
-)
-
 const (
-	// A voter is wary for waryFor after some voter's word has been waryLag behind.
-	waryLag = 250
-	waryFor = 2 * time.Second
+	// wordLead is how far ahead a voter speaks. A bid's Valid comes about this long before the bid is visible.
+	// A longer lead shortens waits, but voters then differ, and dates are refused if one dies just then.
+	wordLead message.Milli = 30
+	// lateness is how much later than its link explains a stamp may come, and still be echoed on time.
+	lateness message.Milli = 60
 	// hush is how long peers may hold a word that they have taken. A voter that has lost track of its own says nothing
 	// for that long, so it contradicts none, however far out its clock was or is.
 	hush = maxLead + memory
 )
 
-func (t *Table) caution() caution {
-	if t.host.Now < t.waryUntil {
-		return wary
-	}
-	return bold
-}
-
 // lead returns how far this voter speaks when no step is on its way.
-func (t *Table) lead() message.Milli { return min(t.Mark(), t.now()+t.caution().lead) }
+func (t *Table) lead() message.Milli { return min(t.Mark(), t.now()+wordLead) }
 
 // Speak takes this voter's word as far as it can go.
 func (t *Table) Speak() {
@@ -128,7 +113,7 @@ func (t *Table) nextStep(limit message.Milli) message.Milli {
 	if len(t.attempts) == 0 {
 		return limit
 	}
-	h, floor := t.host, t.now()-t.caution().lateness
+	h, floor := t.host, t.now()-lateness
 	// A stamp allows for its issuer's longest link, so one that has not come by a shorter link is later by the difference.
 	var unheard [roster.MaxRegions]message.Milli
 	for region := range h.Roster.Regions() {
@@ -176,9 +161,6 @@ func (t *Table) tickWords() {
 	}
 	if t.spoken < t.now()-silence { // nobody has asked, and its word would lapse
 		t.Speak()
-	}
-	if !t.words.AllReach(t.now() - waryLag) {
-		t.waryUntil = t.host.Now + waryFor
 	}
 	t.forgetWords()
 }

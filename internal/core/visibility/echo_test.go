@@ -71,8 +71,8 @@ func TestALateCopyForAForgottenSlotHoldsNoWordBack(t *testing.T) {
 func TestASilentIssuerDelaysAWordOnlySoFarAndSoLong(t *testing.T) {
 	r := newRelay()
 	r.Hear(owing(bidOf(5), start))
-	assert.Equal(t, start, r.at(start+bold.lateness).speaks())
-	assert.Equal(t, start+silence-bold.lateness, r.at(start+silence).speaks())
+	assert.Equal(t, start, r.at(start+lateness).speaks())
+	assert.Equal(t, start+silence-lateness, r.at(start+silence).speaks())
 	assert.Greater(t, r.at(start+silence+1).speaks(), start+silence)
 }
 
@@ -84,11 +84,8 @@ func TestARetryIsWaitedForThoughTheFirstCoordinatorIsDead(t *testing.T) {
 	assert.Equal(t, start-10, r.speaks())
 }
 
-func TestAVoterSpeaksLessFarAheadWhileAnotherIsSilent(t *testing.T) {
-	r := newRelayAfar(160 * time.Millisecond)
-	assert.Equal(t, r.Mark(), r.speaks())
-	r.at(start + 100).Tick()
-	assert.Equal(t, start+100+wary.lead, r.speaks())
+func TestAFarVoterSpeaksNoFurtherAheadThanBidsGiveNotice(t *testing.T) {
+	assert.Equal(t, start+wordLead, newRelayAfar(160*time.Millisecond).speaks())
 }
 
 func TestAVoterSaysNothingJustAfterAPause(t *testing.T) {

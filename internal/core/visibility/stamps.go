@@ -31,8 +31,8 @@ func (t *Table) Mark() message.Milli {
 	return t.mark
 }
 
-// CutStamp returns the time from which a cut that is issued now counts. No attempt warns of it, so it must reach a wary voter ahead of its word.
-func (t *Table) CutStamp() time.Duration { return (t.Mark() + wary.lead).Time() }
+// CutStamp returns the time from which a cut that is issued now counts. No attempt warns of it, so it must reach a voter ahead of its word.
+func (t *Table) CutStamp() time.Duration { return (t.Mark() + wordLead).Time() }
 
 // LatestStamp returns the furthest that a relay with a right clock can have stamped by a network time.
 func LatestStamp(networkTime time.Duration) time.Duration {

@@ -64,7 +64,7 @@ type Table struct {
 	// stored has every step that has been merged, for as long as its slot is in the window.
 	stored map[message.BidName]register.Step
 
-	startedAt, forgotAt, waryUntil time.Duration
+	startedAt, forgotAt time.Duration
 }
 
 type attempt struct {

@@ -23,7 +23,7 @@ type sale struct {
 	harm func(story) group
 }
 
-func (c sale) play(t *testing.T, seed uint64, bidEvery time.Duration, got *tally) {
+func (c sale) play(t *testing.T, seed uint64, calm, bidEvery time.Duration, got *tally) {
 	t.Helper()
 	const span = 2 * time.Second
 	sh := shape{slotDuration: 12 * time.Second, linkPercent: 100, drift: usualDrift, farLoss: c.loss}
@@ -34,7 +34,7 @@ func (c sale) play(t *testing.T, seed uint64, bidEvery time.Duration, got *tally
 	s.startAll()
 	s.runUntil(0)
 	key, struck := s.open(1), only()
-	s.runFor(staleLimit)
+	s.runFor(calm)
 	s.after(span/4+s.upTo(200*ms), func() { struck = c.harm(s) })
 	for at := time.Duration(0); at < span; at += bidEvery {
 		s.after(at+s.upTo(bidEvery), func() { s.offer(s.newBid(key, uint64(s.now/ms), 1+int(at/bidEvery)%3), pick(s.dice, s.relays...)) })
@@ -87,7 +87,7 @@ func TestHealthyRegionsGoOnSelling(t *testing.T) {
 				t.Parallel()
 				got := &tally{}
 				for seed := range *bursts {
-					c.play(t, uint64(seed), bidEvery, got)
+					c.play(t, uint64(seed), staleLimit, bidEvery, got)
 				}
 				t.Log(got)
 				assert.Zero(t, got.split)
@@ -148,4 +148,20 @@ func TestAFloodOfNoticesCostsAFarVoterNoDate(t *testing.T) {
 		}
 		s.runFor(time.Second)
 	})
+}
+
+func TestNoDateIsRefusedWhenRegionsOfASettledNetworkDie(t *testing.T) {
+	t.Parallel()
+	five, got := []roster.Region{usEast, usWest, euWest, euNorth, tokyo}, &tally{}
+	c := sale{sites: five, voters: 1, loss: 0.005, harm: func(s story) group {
+		dead := in(shuffled(s.dice, five)[:2]...)
+		s.killAll(dead)
+		return dead
+	}}
+	for seed := range uint64(25) {
+		c.play(t, seed, 3*time.Second, 25*ms, got)
+	}
+	t.Log(got)
+	assert.Zero(t, got.split)
+	assert.Zero(t, got.refused)
 }
