@@ -67,7 +67,11 @@ func (m measured) Header(ctx context.Context, key auction.Key, parentRoot *aucti
 func (m measured) NextHeader(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time, held *eth.SignedBuilderBid, isLast bool) (*eth.SignedBuilderBid, error) {
 	start, served := time.Now(), auction.Rank{}
 	// Clients keep a stream's latest bid however it closes, so a pledge that was sent early could not be withdrawn.
-	header, err := m.header(ctx, headers.Query{Key: key, Moment: m.moment(asOf), Passed: !isLast, Holds: held != nil, Proposer: proposer, ParentRoot: parentRoot})
+	q := headers.Query{Key: key, Moment: m.moment(asOf), Passed: !isLast, Proposer: proposer, ParentRoot: parentRoot}
+	if held != nil {
+		q.Held = new(held.Trace.Rank())
+	}
+	header, err := m.header(ctx, q)
 	if header != nil {
 		served = header.Trace.Rank()
 	}

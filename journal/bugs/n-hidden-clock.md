@@ -9,6 +9,8 @@ The slow one also named other winners, until [every date was made to bind](../ev
 
 **Fix.** A relay keeps both readings, and crosses neither deadline by either. A follower's second reading is its own clock, if that is within 100 ms of its source's.
 
+A second tester (a model) showed two gaps. With an even number of clocks the second reading was the nearer middle one, often its own. It is now the farther (`TestOnePeerIsEnoughToDoubtAClock`). The other gap is [E7](e7-follower-shares-a-hidden-clock.md).
+
 **Not chosen.** The whole range that the samples allow would also cover a wrong clock on links that are lopsided to match. It would close every auction, and delay every payload, by 40 to 90 ms with nothing wrong.
 
 **Tests.** `TestNoBidIsTakenOnceTheClosingTimeMayHavePassed` and `TestAFastClockThatTheLinksHideReleasesNothingEarly`. Both fail without the fix.

@@ -6,8 +6,10 @@
 
 **Cause.** Each look took the best bid that had passed, and a lane whose top was pledged had none.
 
-**Fix.** Only a stream that has sent nothing takes another bid in place of a pledged winner.
+**Fix.** A stream sends no lower bid than its last while that builder's own pledge is at least as high.
+
+**Failed attempt.** The first fix sent nothing while any pledge led. A second tester (a model) showed streams that stayed on 5 while 21 better bids were acknowledged, or on a bid that had been lowered.
 
 **Test.** `TestAStreamIsNotSteppedDownWhileItsLeaderRaisesOnCollateral`, which fails without the fix.
 
-**Cost.** While pledges lead without a break, a stream sends nothing new until its last message.
+**Cost.** As under M1, a builder that replaces its pledges faster than they are simulated shows only in a stream's last message.

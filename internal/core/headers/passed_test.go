@@ -21,16 +21,25 @@ func TestAQueryForPassedBidsLeavesOutPledges(t *testing.T) {
 }
 
 func TestAStreamIsNotSteppedDownWhileItsLeaderRaisesOnCollateral(t *testing.T) {
-	r := newRelay().at(start).refresh()
-	r.store(5, 0)
-	for i, pledged := range []bool{false, true, false} {
-		n := uint64(100 + i)
-		want := &auction.Bid{ID: auction.Hash{byte(n)}, Key: key, Rank: auction.Rank{Value: auction.Wei(n)}, Sequence: n, Pledged: pledged}
-		if r.gossip.Merge(want, 0, nil); pledged {
+	for name, c := range map[string]struct {
+		pledger        byte
+		pledge, passed uint64
+		sent           bool
+	}{
+		"its builder raises":      {1, 101, 5, false},
+		"its builder lowers":      {1, 60, 5, true},
+		"a rival's pledge leads":  {2, 101, 5, true},
+		"a better bid has passed": {1, 120, 110, true},
+	} {
+		r, held := newRelay().at(start).refresh(), auction.Rank{Value: auction.Wei(100), Builder: auction.PublicKey{1}}
+		want := r.store(c.passed, 0)
+		if !c.sent {
 			want = nil
 		}
-		got, answered := r.Snapshot().Winner(Query{Key: key.Bare(), Passed: true, Holds: true}, start)
+		rank := auction.Rank{Value: auction.Wei(c.pledge), Builder: auction.PublicKey{c.pledger}}
+		r.gossip.Merge(&auction.Bid{ID: auction.Hash{1}, Key: key, Rank: rank, Sequence: 2, Pledged: true}, 0, nil)
+		got, answered := r.Snapshot().Winner(Query{Key: key.Bare(), Passed: true, Held: &held}, start)
 		require.True(t, answered)
-		require.Equal(t, want, got)
+		require.Equal(t, want, got, name)
 	}
 }

@@ -72,15 +72,21 @@ func (v view) latest(q Query) *auction.Bid {
 	if q.Firm {
 		v.lanes = nil
 	} else if q.Passed {
-		if winner := v.latest(Query{}); q.Holds && winner != nil && winner.Pledged {
-			return nil
-		}
+		raised := q.Held != nil && v.isRaisedByPledge(q.Held)
 		v.lanes = slices.DeleteFunc(slices.Clone(v.lanes), func(lane *register.Register) bool {
 			bid := lane.Winner(v.networkTime, v.now).Bid
 			return bid != nil && bid.Pledged
 		})
+		if best := v.latest(Query{}); raised && best != nil && q.Held.Beats(&best.Rank) {
+			return nil
+		}
 	}
 	return v.lanes.Winner(v.key, v.register, v.networkTime, v.now)
+}
+
+func (v view) isRaisedByPledge(held *auction.Rank) bool {
+	next := v.lanes.Of(held.Builder).Winner(v.networkTime, v.now).Bid
+	return next != nil && next.Pledged && !next.IsCut() && !held.Beats(&next.Rank)
 }
 
 // mayKeep reports whether a query that has no date may still get the bid, if any, whose note it has waited for.

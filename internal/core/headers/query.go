@@ -20,8 +20,8 @@ type Query struct {
 	Firm bool
 	// Passed, with no Moment, asks for the best bid that is not pledged.
 	Passed bool
-	// Holds adds that the asker has a bid already. It is then given none in place of a pledged winner, since that could be a step down.
-	Holds bool
+	// Held, with Passed, is the bid that the asker has. It is given no lower one just because that builder has raised on collateral.
+	Held *auction.Rank
 	// ParentRoot is set if the proposer has named the beacon block that it builds on. RootOf then reads an auction's.
 	ParentRoot *auction.Hash
 	RootOf     func(*auction.Opening) (root auction.Hash, known bool)

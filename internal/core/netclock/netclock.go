@@ -153,7 +153,13 @@ func (c *Clock) otherReading(own time.Duration) time.Duration {
 		return own
 	case c.voter:
 		lower, upper := c.middle(own)
-		return min(max(c.median, lower), upper)
+		switch {
+		case upper-lower > maxDoubt: // no link hides so much, and the tie has been settled
+			return min(max(c.median, lower), upper)
+		case c.median-lower > upper-c.median:
+			return lower
+		}
+		return upper
 	case c.median != own && (own-c.median).Abs() <= maxDoubt:
 		return own // its source may have kept a wrong clock
 	}

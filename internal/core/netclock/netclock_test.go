@@ -1,11 +1,13 @@
 package netclock
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -192,4 +194,27 @@ func TestAClockThatTheLinksHideIsDoubted(t *testing.T) {
 		assert.Equal(t, now+ahead, follower.Now(now, now))
 		assert.Equal(t, -ahead, follower.Doubt(), "by a follower of that voter")
 	}
+}
+
+func TestOnePeerIsEnoughToDoubtAClock(t *testing.T) {
+	for _, ahead := range []time.Duration{-70 * ms, 70 * ms} {
+		c := New(true)
+		exchange(c, 1, 0, 80*ms, 80*ms)
+		c.Now(now, now+ahead)
+		assert.Equal(t, -ahead, c.Doubt())
+	}
+}
+
+func TestAFollowerDoubtsAHiddenClockThatItSharesWithItsVoter(t *testing.T) {
+	const ahead = -70 * ms
+	voter := New(true)
+	for peer := range roster.RelayID(4) {
+		exchange(voter, peer, 0, 80*ms, 80*ms)
+	}
+	follower := hearing(false, voter.Now(now, now+ahead)-now)
+	var breach error
+	if follower.Now(now, now+ahead)+follower.Doubt() != now {
+		breach = errors.New("neither of the follower's readings is right")
+	}
+	knownbug.Expect(t, "E7", breach)
 }
