@@ -6,6 +6,14 @@ var rostersMutants = []mutant{
 		"r.firstUnsold() > r.FoundBy || ", "",
 	},
 	{
+		"a roster keeps the slots that it has served", OneRoster, "membership/change.go",
+		"l.extendTenure()", "",
+	},
+	{
+		"a successor waits for a peer's chain", OneRoster, "membership/tenure.go",
+		" && !l.vets(t)", "",
+	},
+	{
 		"only a command approves a file", OneRoster, "membership/change.go",
 		" || !l.approves(c.File)", "",
 	},
