@@ -248,7 +248,7 @@ func signOffer(network *Network, bid *auction.Bid, sign func(*Header) (signed an
 	if err != nil {
 		return nil, err
 	}
-	answer := &SignedBuilderBid{Fork: h.Fork, Trace: h.trace}
+	answer := h.Unsigned()
 	answer.ssz, err = ssz.MarshalSSZ(signed)
 	if err := errors.Join(<-builderChecked, err); err != nil {
 		return nil, err
@@ -257,10 +257,6 @@ func signOffer(network *Network, bid *auction.Bid, sign func(*Header) (signed an
 		text, _ := marshalVersioned(h.Fork, signed) // what SSZ can encode, JSON can
 		return text
 	})
-	if h.Fork >= Gloas {
-		answer.ParentRoot, answer.Staked = auction.Hash(h.gloasOffer.Bid.ParentBlockRoot), h.gloasOffer.Bid.Value > 0
-		answer.FeeRecipient = Address(h.gloasOffer.Bid.FeeRecipient)
-	}
 	return answer, nil
 }
 
