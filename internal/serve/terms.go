@@ -39,8 +39,7 @@ func (a *API) setTerms(_ http.ResponseWriter, r *http.Request) error {
 // termsWithRegistrations returns what sets the terms that came with a batch, if any did. That may outlive the request.
 func (a *API) termsWithRegistrations(r *http.Request, batch []eth.Registration) func(context.Context) error {
 	request, asked, err := termsIn(r.Header, r.URL.RawQuery)
-	waiting, answeredBy := r.Context(), time.Now().Add(registerPatience)
-	request.Periodic, request.SenderGone = true, func() bool { return waiting.Err() != nil || !time.Now().Before(answeredBy) }
+	request.Periodic, request.SenderGone = true, senderGone(r)
 	return func(ctx context.Context) error {
 		if !asked || err != nil {
 			return err
@@ -52,13 +51,19 @@ func (a *API) termsWithRegistrations(r *http.Request, batch []eth.Registration) 
 	}
 }
 
+// senderGone is for work that outlives its request.
+func senderGone(r *http.Request) func() bool {
+	waiting, answeredBy := r.Context(), time.Now().Add(registerPatience)
+	return func() bool { return waiting.Err() != nil || !time.Now().Before(answeredBy) }
+}
+
 // setTermsWithCap sets those that came with a slot's builder preferences, if any did.
 func (a *API) setTermsWithCap(ctx context.Context, r *http.Request, slot auction.Slot, proposer auction.PublicKey) error {
 	request, asked, err := termsIn(r.Header, r.URL.RawQuery)
 	if !asked || err != nil {
 		return err
 	}
-	request.Validators = []auction.PublicKey{proposer}
+	request.Validators, request.SenderGone = []auction.PublicKey{proposer}, senderGone(r)
 	return a.backend.SetTermsFor(ctx, slot, request)
 }
 

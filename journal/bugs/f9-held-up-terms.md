@@ -7,11 +7,14 @@
 **Cause.** A repeat takes no new date, so it beats only the changes whose [reservations](f2-undone-terms.md) it has read.
 
 **Fix.** After reserving, a change checks that its token still stands and that its sender still waits. A first version went only by the 10 s, and missed a sidecar that had hung up during a pause. Whatever comes after that check reads the reservation.
-A batch that outlives its answer still gives terms to validators that have none.
+A batch that outlives its answer still gives terms to validators that have none, under the lowest date.
+
+**What the first fix missed.** A third tester showed two more ways on running relays. Those first terms had the date of their reading, and beat a change that was under way.
+And terms that [wait with a cap](f6-cap-at-epoch-start.md) went on without their sender. Both now follow the same rule, so a client that hangs up on its builder preferences keeps its cap, but may not change its terms.
 
 **Also.** Unchanged terms for 100,000 validators needed 49 rounds of two round trips, so over links of 180 ms the first batch at a relay always got 503. Sixteen stages now run at once, in place of four. 10,000 take 0.9 s on a fake clock.
 
-**Tests.** `TestARequestThatWasHeldUpUndoesNothing`, `TestABatchThatOutlivesItsAnswerStillSetsNewValidatorsTerms` and `TestTheLargestBatchOfUnchangedTermsIsConfirmedInTime`.
+**Tests.** `TestAnAbandonedRequestBeatsNoValidatorsFirstTerms`, `TestARequestThatWasHeldUpUndoesNothing`, `TestABatchThatOutlivesItsAnswerStillSetsNewValidatorsTerms` and `TestTheLargestBatchOfUnchangedTermsIsConfirmedInTime`.
 
 **Cost.** A change by token takes one more round trip. One that outlasts its sidecar's patience is finished by later batches, whose stages run in random order.
 A request that lies unread in a paused relay's socket has had no answer, and counts from when it is read.

@@ -150,8 +150,11 @@ func (t *Table) stillDue(ctx context.Context, r Request, changes [][]byte, befor
 	}
 	for i, change := range changes {
 		sameToken := bytes.Equal(valueOf(before[string(tokens[i])]), valueOf(after[string(tokens[i])]))
-		if isFirst := lastDate(change[:datedKeySize], before) == 0; sameToken && (isFirst || !gone) {
+		switch key := change[:datedKeySize]; {
+		case sameToken && !gone:
 			due = append(due, change)
+		case sameToken && lastDate(key, before) == 0: // the request may be of any age, so every other beats it
+			due = append(due, newDated(key, 1, valueOf(change)))
 		}
 	}
 	return due, nil

@@ -90,3 +90,17 @@ func TestTheLargestBatchOfUnchangedTermsIsConfirmedInTime(t *testing.T) {
 		require.Less(t, took, time.Second)
 	})
 }
+
+func TestAnAbandonedRequestBeatsNoValidatorsFirstTerms(t *testing.T) {
+	for lag := -6 * link; lag <= 6*link; lag += link {
+		bubble.Test(t, func(t *testing.T) {
+			tables, outcome := openSlow(t, func(roster.RelayID) bool { return false }), make(chan error)
+			abandoned := Request{Validators: []auction.PublicKey{validator}, Token: "own", Terms: only(2), SenderGone: func() bool { return true }}
+			time.AfterFunc(time.Second+lag, func() { outcome <- tables[5].SetTerms(t.Context(), abandoned, noon.Add(time.Second)) })
+			time.Sleep(time.Second)
+			require.NoError(t, setBy(t.Context(), "token", tables[0], only(1), noon))
+			t.Log("the abandoned request:", <-outcome)
+			requireStanding(t, tables[5], validator, only(1))
+		})
+	}
+}
