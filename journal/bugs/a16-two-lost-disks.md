@@ -7,3 +7,5 @@
 **Fix.** That quorum must have a disk that is not newly filled, or that has learnt what it missed. The reply's `Lost` says which.
 
 **Test.** `TestVotersThatAreWipedTogetherDoNotVouchForEachOther`.
+
+**Failed attempt.** At first every disk counted as new after a change of roster, which spread one voter's deletions to all. A second tester found that. `TestOneVotersRetentionIsNotPassedOnToDisksThatHadThePast` has it.

@@ -9,3 +9,5 @@
 **Test.** `TestTracesThatAreTakenUpLateCoverEveryBidThatWasKept`.
 
 **Cost and what is left.** Slots that v0.6.0 has already disowned stay 410, since nothing on the disk shows that their rows are all there. See [the decision](../first-and-last-holders.md).
+
+A second tester showed it again where a longer `retention` had already deleted some slots. `TestTracesThatComeWithAShorterRetentionCoverEveryBidThatWasKept` has that.

@@ -5,8 +5,10 @@
 **Cause.** Voters are read at different times. A bid that repair copies to one that has answered, and that retention then deletes at one that has not, is in no reply.
 A query for one slot already refused. One by block or builder judged only the slots of which it had rows.
 
-**Fix.** Such a query also judges the last slot that each voter has deleted.
+**Fix.** If a silent voter matters for the last slot that another has deleted, the voters are asked again, until no deletion has come between two rounds.
 
 **Test.** `TestABidThatMovesDuringAQueryIsNotLeftOut`.
 
-**Cost.** While only a bare quorum answers, these queries get 503 whenever its voters have deleted to different slots. With equal periods that is a moment in each slot.
+**Failed attempt.** Refusing such a query lasted for days after `retention` was lengthened, as a second tester showed.
+
+**Cost.** Such a query takes two rounds.

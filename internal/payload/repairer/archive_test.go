@@ -2,6 +2,7 @@ package repairer
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -75,7 +77,8 @@ func TestWipesLoseNoBidThatWaitsForTheArchive(t *testing.T) {
 		shelf.mended.Store(true)
 		time.Sleep(10 * time.Second)
 		for _, r := range c.relays {
-			require.EqualValues(t, 50, r.disk.KeepsFrom())
+			_, left, err := r.disk.NextSlot(0)
+			require.False(t, left, err)
 		}
 		for _, b := range c.blocks {
 			_, _, err := archive.NewReader(shelf, [32]byte{}).Get(b.Ref())
@@ -95,4 +98,42 @@ func TestAFollowerDisownsNoSlotThatItMayBeGivenToArchive(t *testing.T) {
 		require.True(t, follower.Progress().Whole)
 		require.Zero(t, follower.Archived(50, func(before auction.Slot) auction.Slot { return before }))
 	})
+}
+
+// disownedBeside returns how far relay 2 disowns, while the others' bid of slot 10 waits for their archive.
+func disownedBeside(t *testing.T, own ...storetest.Block) (below auction.Slot) {
+	synctest.Test(t, func(t *testing.T) {
+		c, b := newCluster(t, 0), storetest.NewBuilder(1).Block(10)
+		for _, r := range c.relays[:2] {
+			require.NoError(t, r.disk.Put(b.Bid, b.Payload, noon))
+			r.retain(t, &fullShelf{Shelf: archive.Folder(t.TempDir())})
+		}
+		for _, b := range own {
+			require.NoError(t, c.relays[2].disk.Put(b.Bid, b.Payload, noon))
+		}
+		c.relays[2].retain(t, archive.Folder(t.TempDir()))
+		time.Sleep(10 * time.Second)
+		below = c.relays[2].disk.VouchesFrom()
+	})
+	return below
+}
+
+func TestAVoterWithNothingToArchiveDisownsNoSlotThatWaits(t *testing.T) {
+	require.Less(t, disownedBeside(t), auction.Slot(10))
+}
+
+func TestAVoterWhoseUploadsAreAheadDisownsNoSlotThatWaits(t *testing.T) {
+	var breach error
+	if disownedBeside(t, storetest.NewBuilder(2).Block(30)) >= 10 {
+		breach = errors.New("it would take no copy of a bid that no archive has")
+	}
+	knownbug.Expect(t, "A14", breach)
+}
+
+func TestAFullDiskDisownsNoMoreThanFreesIt(t *testing.T) {
+	disk, err := store.Open(t.TempDir(), store.Options{Reserve: 1 << 62})
+	require.NoError(t, err)
+	defer disk.Close()
+	full := New(Config{Term: repair.Term{Roster: threeVoters(t)}, Network: &relay{cluster: new(cluster)}, Store: disk, Closed: lastClosed})
+	require.Zero(t, full.Archived(50, func(before auction.Slot) auction.Slot { return before }))
 }

@@ -195,24 +195,28 @@ func (r *Repairer) Expire(before auction.Slot) error {
 // Archived lowers the slot for Expire to what an archive has. Secure asks for the slots before one, and says how far that is done.
 //
 // A voter takes no copies of slots that have expired here, so its own lack of bids to archive must not be why they do:
-// it may yet be given some that no archive has. A disk that takes no more bids does not wait for those.
+// it may yet be given some that no archive has.
+// A disk that takes no more bids does not wait for them, but goes no further than it must.
 func (r *Repairer) Archived(before auction.Slot, secure func(auction.Slot) auction.Slot) auction.Slot {
 	var votes, whole bool
 	r.step(func(m *repair.Machine, now time.Duration) {
 		r.noteLosses(m)
 		votes, whole = m.Votes(), m.Progress(now).Whole
 	})
-	switch disk := r.config.Store; {
-	case !disk.Writable():
-	case !whole:
+	disk := r.config.Store
+	full := !disk.Writable()
+	switch {
+	case !whole && !full:
 		return 0
-	case !votes: // it may get a seat
+	case full || !votes: // it may get room, or a seat
 		refs, _, _ := disk.Refs(0, before, 1)
 		if len(refs) == 0 {
 			return 0
 		}
 		before = min(before, refs[0].Slot+1)
 	}
+	// Only a later upload shows that the archive worked when others had bids for it.
+	before = min(before, auction.Slot(disk.Bookmark(store.WitnessSlot))+1)
 	return max(secure(before+1), 1) - 1 // an inventory disowns one more slot than has expired
 }
 

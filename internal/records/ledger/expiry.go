@@ -32,20 +32,24 @@ func (c *coverage) checkExpiry(q Query, rows []Row) error {
 	if q.Oldest == q.Newest {
 		return c.judge(q.Newest, c.rosters())
 	}
-	// A voter that deletes before the others has just passed its bids on, perhaps to one that had already answered.
-	// Their other holder may be silent.
-	silent := len(c.heard) < len(c.voters())
-	for _, h := range c.heard {
-		if below := h.Expiry.Below; silent && below > 0 && errors.Is(c.judge(min(below-1, q.Newest), c.rosters()), errIncomplete) {
-			return errIncomplete
-		}
-	}
 	for i, row := range rows {
 		if (i == 0 || row.Key.Slot != rows[i-1].Key.Slot) && errors.Is(c.judge(row.Key.Slot, nil), errIncomplete) {
 			return errIncomplete
 		}
 	}
 	return nil
+}
+
+// mayHaveRaced reports whether a voter may have deleted a bid since an earlier round, which may be nil, while its other
+// holder is silent. It has then just passed the bid on, perhaps to a voter that had already answered.
+func (c *coverage) mayHaveRaced(q Query, earlier map[roster.RelayID]holding) bool {
+	for id, h := range c.heard {
+		below := h.Expiry.Below
+		if len(c.heard) < len(c.voters()) && below > earlier[id].Expiry.Below && errors.Is(c.judge(min(below-1, q.Newest), c.rosters()), errIncomplete) {
+			return true
+		}
+	}
+	return false
 }
 
 // judge looks for a roster whose voters vouch for a slot, among some and those of the tenures.

@@ -88,6 +88,11 @@ func (l *Ledger) charge(bytes int) { l.budget.ReserveN(time.Now(), min(bytes, bu
 
 // gather waits for every voter, since any may have a row that the others lack, but not for long once it has heard enough.
 func (l *Ledger) gather(ctx context.Context, q Query) ([]Row, error) {
+	return l.gatherAfter(ctx, q, nil)
+}
+
+// gatherAfter takes what the voters said in the round before, if there was one.
+func (l *Ledger) gatherAfter(ctx context.Context, q Query, earlier map[roster.RelayID]holding) ([]Row, error) {
 	view, err := l.delivered.InForce()
 	if err != nil {
 		return nil, errIncomplete
@@ -122,6 +127,8 @@ func (l *Ledger) gather(ctx context.Context, q Query) ([]Row, error) {
 	rows = merge(q, rows)
 	if err := counted.checkExpiry(q, rows); err != nil {
 		return nil, err
+	} else if counted.mayHaveRaced(q, earlier) {
+		return l.gatherAfter(ctx, q, counted.heard)
 	}
 	return rows, nil
 }

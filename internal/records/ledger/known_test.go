@@ -31,3 +31,18 @@ func TestTracesOutliveWipesInTurn(t *testing.T) {
 	_, err := n.relays[0].Find(t.Context(), q)
 	knownbug.Expect(t, "X15", err)
 }
+
+func TestAVoterThatWasAwayVouchesForNoSlotThatExpiredMeanwhile(t *testing.T) {
+	n, q := aging{newNetwork(t), t, 0}, All(Received)
+	n.bid(950, 0, 10, 0, 1)
+	var breach error
+	if err := errors.Join(n.relays[0].config.Store.DeleteBefore(951), n.relays[1].config.Store.DeleteBefore(951)); err != nil {
+		t.Fatal(err)
+	}
+	n.wipeInTurn(0)
+	inSlot(950)(&q)
+	if rows, err := n.relays[0].Find(t.Context(), q); err == nil && len(rows) == 0 {
+		breach = errors.New("the slot is said to have had no bid")
+	}
+	knownbug.Expect(t, "A20", breach)
+}

@@ -36,7 +36,10 @@ func (l *Ledger) filledAt() auction.Slot {
 	return max(min(l.config.Store.WholeFrom(), lastSlot-openSlots-1)+openSlots, l.delivered.View().From)
 }
 
-func (l *Ledger) isJustFilled() bool { return l.filledAt() >= l.firstSlot-openSlots }
+// isJustFilled is false of a disk that has learnt of the past before.
+func (l *Ledger) isJustFilled() bool {
+	return l.filledAt() >= l.firstSlot-openSlots && l.config.Store.Bookmark(store.MissedAt) == 0
+}
 
 func (l *Ledger) knowsMissed() bool {
 	return l.config.Store.Bookmark(store.MissedAt) == uint64(l.filledAt())+1

@@ -54,3 +54,18 @@ func TestWhatHasExpiredSinceARefillWasNotMissed(t *testing.T) {
 	n.reach(1081)
 	require.Equal(t, []int64{30, 20, 10}, n.find(Received, inSlot(950)))
 }
+
+func TestOneVotersRetentionIsNotPassedOnToDisksThatHadThePast(t *testing.T) {
+	n := newNetwork(t)
+	n.bid(950, 0, 10, 0, 1)
+	require.NoError(t, n.relays[2].config.Store.DeleteBefore(951))
+	for _, filledAt := range []auction.Slot{0, 1060} {
+		for _, r := range n.relays {
+			require.NoError(t, r.config.Store.SetWholeFrom(filledAt))
+		}
+		for _, r := range n.relays {
+			r.learnMissed(t.Context(), new(deletions))
+		}
+	}
+	require.Equal(t, []int64{10}, n.find(Received, inSlot(950)))
+}

@@ -64,7 +64,7 @@ type tenures struct {
 	Firsthand []tenure
 	// RowsFrom is the slot since which each bid that retention has deleted has a row. It is nil until the first review.
 	RowsFrom *auction.Slot
-	// Uncut is set until the first tenure begins, on a disk that was filled before it had any retention.
+	// Uncut is set until the first tenure begins, on a disk that was filled before it kept any traces.
 	Uncut bool
 	// Owner is the id under which the folder last ran.
 	Owner *roster.RelayID
@@ -174,7 +174,7 @@ func (l *Ledger) reviewTenures(retired, listed auction.Slot) error {
 			t.Growing, t.Uncut = false, false
 		}
 		if t.RowsFrom == nil || expired > t.Retired {
-			t.RowsFrom, t.Uncut = &expired, expired == 0 && !refilling && wholeFrom+openSlots < l.firstSlot
+			t.RowsFrom, t.Uncut = &expired, t.RowsFrom == nil && !refilling && wholeFrom+openSlots < l.firstSlot
 		}
 		if l.config.TraceSlots > 0 && !refilling && view.Roster.Votes(l.config.Self) && l.hasAllBids() {
 			voters, missed := votersOf(view.Roster), l.missedBelow()

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/json"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -154,16 +155,29 @@ func TestAFirstHolderAndALastOneMakeNoQuorum(t *testing.T) {
 
 // Voter 0 is read before repair gives it the bid, and voter 1 after it has deleted its own copy.
 func TestABidThatMovesDuringAQueryIsNotLeftOut(t *testing.T) {
-	n := aging{newNetwork(t), t, 0}
+	n, q := newNetwork(t), All(Received)
 	n.bid(950, 0, 10, 1, 2)
-	require.NoError(t, n.relays[1].config.Store.DeleteBefore(951))
-	require.Equal(t, []int64{10}, n.find(Received, byBuilder(0)))
 	n.links.Ports[2].Down.Store(true)
-	n.requireRefused(auction.Unavailable, inSlot(950))
-	n.requireRefused(auction.Unavailable, byBuilder(0))
+	n.relays[1].config.Repaired = sync.OnceValue(func() bool {
+		n.bid(950, 0, 10, 0)
+		return n.relays[1].config.Store.DeleteBefore(951) == nil
+	})
+	byBuilder(0)(&q)
+	rows, err := n.relays[0].Find(t.Context(), q)
+	require.NoError(t, err)
+	require.Len(t, rows, 1)
+	require.Equal(t, []int64{10}, n.find(Received, byBuilder(0)))
+}
 
-	require.NoError(t, n.relays[0].config.Store.DeleteBefore(951))
-	require.Empty(t, n.find(Received, byBuilder(0)), "it has expired")
+func TestTracesThatComeWithAShorterRetentionCoverEveryBidThatWasKept(t *testing.T) {
+	n := aging{newNetwork(t), t, 500}
+	n.bid(950, 0, 10, 0, 1)
+	for _, r := range n.relays {
+		require.NoError(t, r.config.Store.DeleteBefore(900))
+		require.NoError(t, r.config.Store.SetWholeFrom(960))
+	}
+	n.reach(1200)
+	require.Equal(t, []int64{10}, n.find(Received, inSlot(950)))
 }
 
 func TestADiskVouchesUnderItsRelaysNewKey(t *testing.T) {
