@@ -216,8 +216,8 @@ func (r *Repairer) Archived(before auction.Slot, secure func(auction.Slot) aucti
 		before = min(before, refs[0].Slot+1)
 	}
 	// Only a later upload shows that the archive worked when others had bids for it.
-	before = min(before, auction.Slot(disk.Bookmark(store.WitnessSlot))+1)
-	return max(secure(before+1), 1) - 1 // an inventory disowns one more slot than has expired
+	uploaded := auction.Slot(disk.Bookmark(store.WitnessSlot))
+	return min(max(secure(before+1), 1)-1, uploaded+1) // an inventory disowns one more slot than has expired
 }
 
 // Yield holds this relay's audits and copies back for a while. It is cheap, and never blocks for long.
