@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/hydration"
 	"github.com/tollgate-relay/tollgate/internal/ingest/wholebody"
@@ -54,8 +55,8 @@ func (b *heldBid) cutFrom(fork eth.Fork, body []byte) (err error) {
 
 func (b *heldBid) onDemand(produce func() (payload.Payload, error)) {
 	b.pieces = sync.OnceValues(func() ([]payload.Piece, error) {
-		pieces, err := produce()
-		if err != nil {
+		var pieces payload.Payload
+		if err := guard.Run(func() (err error) { pieces, err = produce(); return err }); err != nil {
 			return nil, err
 		}
 		return pieces, b.memory.Grow(pieces.Size())

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/hydration"
@@ -122,13 +123,13 @@ func (s *tcpSession) next(ctx, connected context.Context) (tcpbids.Header, error
 	body := make([]byte, size)
 	if _, err = io.ReadFull(s.from, body); err != nil {
 		b.memory.Release()
-	} else if refusal = s.decode(ctx, b, header, body); refusal != nil {
+	} else if refusal = guard.Run(func() error { return s.decode(ctx, b, header, body) }); refusal != nil {
 		b.memory.Release()
 		s.answer(header, refusal, start)
 	} else {
 		s.bids.Go(func() {
 			defer b.memory.Release()
-			s.answer(header, s.submit(connected, b, header), start)
+			s.answer(header, guard.Run(func() error { return s.submit(connected, b, header) }), start)
 		})
 	}
 	return header, err
