@@ -7,3 +7,5 @@
 **Fix.** An archive that is over 8 slots further behind than it has been at best is `archive_failing`. A fixed lag would alarm throughout a first fill. While it fails, `disk_filling` ignores retention. Every call has a limit, doctor's too.
 
 **Tests.** `TestAnArchiveThatFallsBehindIsReported` and `TestAHungArchiveIsReportedAndHoldsUpNoStop`.
+
+At first an upload that had been given up could go on reading its closed pack, which made a test panic once. `TestAnUploadThatWasGivenUpReadsNoMore` has that.

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -192,8 +193,31 @@ func (f *Filler) upload(ctx context.Context, name string, size int64, content fu
 	if err != nil {
 		return err
 	}
+	lent := &loan{from: content()}
+	defer lent.end()
 	_, err = within(ctx, callLimit+time.Duration(size/slowest)*time.Second, f.calls, func(ctx context.Context) (struct{}, error) {
-		return struct{}{}, f.config.Shelf.Put(ctx, name, size, f.config.Pace.Reader(ctx, content()), digest)
+		return struct{}{}, f.config.Shelf.Put(ctx, name, size, f.config.Pace.Reader(ctx, lent), digest)
 	})
 	return err
+}
+
+// loan keeps an upload that has been given up from reading a pack that has since been closed.
+type loan struct {
+	mu   sync.Mutex
+	from io.Reader
+}
+
+func (l *loan) Read(into []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.from == nil {
+		return 0, io.ErrClosedPipe
+	}
+	return l.from.Read(into)
+}
+
+func (l *loan) end() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.from = nil
 }

@@ -2,6 +2,7 @@ package archive_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -142,5 +143,33 @@ func TestAClosedStoreMayDeleteOnlyWhatIsArchived(t *testing.T) {
 		require.EqualValues(t, 6, securedAfter(disk.Put, 6), "it has another pack")
 		closed.Shelf = archive.Folder(closed.Dir + "/unmounted")
 		require.EqualValues(t, 5, securedAfter(disk.Put, 40))
+	})
+}
+
+// lateReader is a mount that wakes after its upload has been given up.
+type lateReader struct {
+	archive.Shelf
+	read chan error
+}
+
+func (l lateReader) Put(ctx context.Context, _ string, _ int64, content io.Reader, _ []byte) error {
+	<-ctx.Done()
+	time.Sleep(time.Second)
+	n, _ := content.Read(make([]byte, 1))
+	if n > 0 {
+		l.read <- errors.New("it read a pack that was closed")
+	} else {
+		l.read <- nil
+	}
+	return ctx.Err()
+}
+
+func TestAnUploadThatWasGivenUpReadsNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, _ := diskWithSlots(t, 1)
+		shelf := lateReader{archive.Folder(t.TempDir()), make(chan error, 16)}
+		fillForAMinute(t, disk, shelf)
+		time.Sleep(2 * time.Second)
+		require.NoError(t, <-shelf.read)
 	})
 }
