@@ -119,7 +119,7 @@ func (s *story) show(from *teller, frames ...builder.TopBid) {
 	}
 }
 
-// catchUp moves on each story whose foremost relays have stopped, if another ends it differently.
+// catchUp moves on each story whose foremost relays have stopped, if another ends it with a frame that is dated later.
 func (m *topMerge) catchUp(now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -130,7 +130,7 @@ func (m *topMerge) catchUp(now time.Time) {
 		upheld := slices.ContainsFunc(s.tellers, func(t *teller) bool { return !t.gone && sameAs(t.latest)(s.last()) })
 		at := slices.IndexFunc(s.tellers, func(t *teller) bool {
 			isLater := t.latest.Attributes == s.last().Attributes && t.latest.Time.Sub(s.last().Time) > topLag
-			return !t.gone && (!upheld || len(t.unplaced) > 0 && (isLater || s.isRaisedBy(t.latest)))
+			return !t.gone && t.latest.Time.After(s.last().Time) && (!upheld || len(t.unplaced) > 0 && (isLater || s.isRaisedBy(t.latest)))
 		})
 		if at >= 0 {
 			s.show(s.tellers[at], s.tellers[at].latest)

@@ -103,3 +103,16 @@ func TestMergedTopBidsKeepTheirOrderAndEndOnTheTruth(t *testing.T) {
 		require.True(t, sameAs(truth[len(truth)-1])(last), "seed %d", seed)
 	}
 }
+
+func TestARelayThatStoppedEarlyBringsNoReplacedBidBack(t *testing.T) {
+	for _, stoppedOn := range []uint64{100, 150} { // the other relay skipped the second
+		var got []string
+		m, healthy, strayed := topMerge{changed: func(top builder.TopBid) { got = append(got, top.Value.String()) }}, &link{}, &link{}
+		m.take(healthy, builder.TopBid{Time: time.UnixMilli(0), Value: auction.Wei(100)})
+		m.take(healthy, builder.TopBid{Time: time.UnixMilli(90), Value: auction.Wei(10)})
+		m.take(strayed, builder.TopBid{Time: time.UnixMilli(20), Value: auction.Wei(stoppedOn)})
+		m.forget(healthy)
+		m.catchUp(time.Now().Add(topLag))
+		assert.Equal(t, []string{"100", "10"}, got)
+	}
+}

@@ -10,7 +10,10 @@
 
 **Options not taken.** To drop every bid that was shown before would drop a true fall to the runner-up. A frame's time says when its relay heard, so a far relay's old news is dated later. To follow one relay would be slower, and one whose node has strayed gives no sign.
 
+**Failed attempt.** At first any relay took over when the foremost one's stream ended. A tester (a model) showed that one whose node had strayed then brought a replaced bid back for good.
+Its frame must now be dated later (`TestARelayThatStoppedEarlyBringsNoReplacedBidBack`).
+
 **Cost.** A subscriber keeps two slots' frames. Once values have fallen, a relay that skipped the last frame is not believed for 400 ms, unless the others' streams end.
-Frames have no number, so a relay that skips some can still be misplaced if a bid leads twice. The feed is right again 400 ms after bids stop.
+Frames have no number, so a relay that skips some can still be misplaced if a bid leads twice. The feed is right again 400 ms after bids stop, as far as the relays' clocks can order those frames.
 
 **Tests.** `TestAFarRelayBringsNoReplacedBidBack` fails without the fix. `TestMergedTopBidsKeepTheirOrderAndEndOnTheTruth` has random frames, delays, reorgs and restarts.
