@@ -41,6 +41,7 @@ func fillForAMinute(t *testing.T, disk *store.Store, shelf archive.Shelf) (next 
 		Closed: func() auction.Slot { return auction.Slot(time.Since(genesis) / time.Second) },
 	})
 	filler.Run(ctx)
+	synctest.Wait() // for an upload that was given up
 	return filler.Status()
 }
 
