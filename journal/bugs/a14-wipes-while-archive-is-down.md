@@ -7,7 +7,7 @@
 **Fix.** With an archive, a slot expires at a voter only once repair has brought it all that it should have. A follower goes no further than its last bid. Each of a bid's first holders then keeps its slot, is being refilled, or has archived it. Retention also stays a slot behind the archive.
 Asking only that the archive answers would not cover one that is full or slow.
 
-A second tester still lost 24 of 24 bids, where the new quorum needed voters that had never held any, or whose disks had been full. So no voter now disowns a slot beyond its own newest upload.
+A second tester still lost 24 of 24 bids, where the new quorum needed voters that had never held any, or whose disks had been full. So no voter now disowns a slot beyond its own newest upload, and it goes back to archive what repair puts there.
 
 **Still open.** A voter whose uploads are ahead of the holders', with its own archive or in a backlog, still disowns their slots. If a change then needs it in a holder's place, the bids are left short with `REPAIR` at 0.
 A call that asks each voter for its first waiting slot was written, and left out since it needs a new level. `TestAVoterWhoseUploadsAreAheadDisownsNoSlotThatWaits` is expected to fail.

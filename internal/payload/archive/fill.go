@@ -98,6 +98,9 @@ func (f *Filler) Run(ctx context.Context) {
 		f.startOver()
 	}
 	for pause := time.Duration(0); wait.For(ctx, pause); {
+		if pause > 0 {
+			f.rewind()
+		}
 		switch worked, err := f.step(ctx); {
 		case ctx.Err() != nil:
 			return

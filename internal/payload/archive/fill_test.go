@@ -174,3 +174,14 @@ func TestAnUploadThatWasGivenUpReadsNoMore(t *testing.T) {
 		require.NoError(t, <-shelf.read)
 	})
 }
+
+func TestASlotThatWasPassedWhileEmptyIsArchivedOnceRepairFillsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder, late := archive.Folder(t.TempDir()), storetest.NewBuilder(1).Block(10)
+		v := newVoter(t, folder)
+		v.secure(50)
+		v.put(late)
+		time.Sleep(5 * time.Second)
+		requireArchived(t, folder, late)
+	})
+}
