@@ -457,3 +457,43 @@ Their simulations had been shortened after 3 of 1,200 failed. The first version 
 | The excuse for a replaced bid under wrong clocks | It covers only dated requests, as P7 says |
 | The excuse for a higher bid on other attributes | It covers a refusal only when every header would break P2. That is C6 |
 | The conditions of P5, P7 and P9 | P5 has lost one. The others are new promises |
+
+## The changes since eb72a14f
+
+A second reader (a model) read the changed tests and checkers up to 75c3551c, and the earlier loosenings that had no second reading. The findings describe that commit, and come from reading unless they name a run.
+
+### Weaker
+
+| Change | Finding | What would restore it |
+|---|---|---|
+| `P7-stands` excuses a suspect | Any relay's suspicion excuses a missing bid, even one stored after the builder was cleared. The checker takes the relays' word for it | Drop `suspect` from `mayHaveEnded`, or excuse only a bid offered before that relay cleared it. Without the excuse `TestSeedsWithReplaceableBids` and the stories of suspects and replacements pass. `TestFixedSeeds` did not finish in the reader's time |
+| P7's text | It allows three more reasons to withdraw a bid. Two concern bids that cannot pay. The third costs a builder its bid even if the suspicion proves false | Pass a suspect's bid over without cutting it, or state that cost in P7 |
+| "A clock that is ahead" in `TestAHeaderIsHeldUntilOneMomentWithinTheCallersTime` | It expects a hold of 1,640 ms under a timeout of 950 ms, where it expected 750. That is a [recorded cost](every-date-binds.md) | Expect a refusal at once if the hold would outlast the timeout |
+| The case `grandine-forgotten` | Its assertion is the same, but two relays can misjudge the Grandine node, where three could. Any refusal passes | Give the third relay the shared node beside its mute one, and show that the case still fails without its fix |
+| 159bf292, the end-to-end retry | A hold that sticks is lifted by `reinstate`, so one success in eight passes | Once the debt has appeared, require that it ends. One run passed that way |
+| dd1a538b | Quiet rounds count as evidence, so a run passes with no settled round after any burst | Judge quiet rounds for splits, but leave them out of `Judged` |
+| 90680da5 | The time is doubled, any accepted publication passes, and the race detector is skipped. The proposer's answer was not asserted before either | Use `longPatience`, match the served block's hash, and drop the skip |
+| 002420a4, the wait | The old script demanded answers that were not owed. But now no request is in flight as the quorum breaks | Poll again just before the break, and allow refusals of that poll only |
+| edb82c67 | Half of the collateral seeds lost their slow simulations | Play both scripts for each seed |
+| 25f8b9f4, 35bee9fc | A refill may take 32.5 s, where it had 20. That is the cost of pacing, and the tolerance is tighter | Only a faster refill |
+| be7cf49e, d686723c | These figures leave out the time and the slots that reorgs cost | Print the whole shares beside them |
+
+### As strict
+
+| Change | Finding |
+|---|---|
+| `burst_agreement`, 108a465b | That commit is undone. The rule still skips a request begun over 150 ms after its date, which P5 no longer excuses. The checker's own tests pass without `oldestDate` |
+| `TestBidsKeepTheirOrderAcrossGateways`, the load's sequences | Gateways no longer add one, and the load no longer subtracts it, so relays get the same numbers. Zero is refused, and has its own test |
+| The tests of `core/headers` | The deleted cases demanded an answer as of now, or tested exceptions to it. `late_test.go` tests the general rule. A blocked builder's header is still refused end to end |
+| The simulator's collateral checks | The judgements of discharges and forfeits are unchanged, and now apply to the real `Conclude`. Its `Paid` and `Underpays` are never true there |
+| `TestOnlyAPublishedBlockIsRevealedAndNoneIsCalledRejected` | Both relays that it asks still have Grandine, and the one Lighthouse also takes 10 s to import |
+| The tests of `core/visibility` | They follow the new lead and the longer silence after a restart. A new test sweeps clocks that fall behind |
+| `terms_kept` and the audit | Stricter |
+| The tables' simulation, `requireRefusal`, the suspects' test, the top bid's coinbase, and wipes in `tenure_test.go` | Each follows a changed rule or format, and asserts as much |
+| 002420a4, a row with no ID | A valid bid must have its exact auction and rank |
+| 159bf292, the end of a lien | It needs another payload to have been released to that proposer |
+| 068e6a44 | It retries the same case under its new status |
+| cb8a548f, 35a4d3d6 | No scripted fault is gone. The rig strains relays less, so S10's figures before and after do not compare |
+| 29b0a5bd | No script in the repository passes `-short` |
+
+The outside check is not in the repository, and was not read. The changed mutants were read, but not run.
