@@ -3,11 +3,13 @@ package relay
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -22,8 +24,6 @@ type branch struct {
 	Slot auction.Slot
 	Root auction.Hash
 }
-
-const askBranch rpc.Procedure[branch, struct{}] = "beacon.branch"
 
 var errOtherBranch = errors.New("its duties are another branch's")
 
@@ -44,7 +44,6 @@ func (l *leaders) whyUnpayable(bid *auction.Bid) *auction.Refusal {
 }
 
 func (r *Relay) judgeLeaders(ctx context.Context) {
-	tellBranch(r.calls, r.beacon.DependentRoot)
 	for range wait.Every(ctx, judgeLeadersEvery) {
 		found := map[auction.Hash]*auction.Refusal{}
 		for key, leader := range r.leaders.byParent.Range {
@@ -77,21 +76,16 @@ func (r *Relay) checkPayment(ctx context.Context, bid *auction.Bid) error {
 	return nil
 }
 
-func tellBranch(peers rpc.Peers, dependentRoot func(auction.Slot) auction.Hash) {
-	askBranch.Handle(peers, func(_ context.Context, _ roster.RelayID, b branch) (_ struct{}, err error) {
-		if dependentRoot(b.Slot) != b.Root {
-			err = errOtherBranch
-		}
-		return struct{}{}, err
-	})
-}
-
 func (b branch) hasQuorum(ctx context.Context, peers rpc.Peers, members *roster.Roster, self roster.RelayID) bool {
 	_, err := quorum.Call(ctx, members.AllVoters(), members.IsQuorum, 0, func(voter roster.RelayID) (struct{}, error) {
 		if voter == self {
 			return struct{}{}, nil
 		}
-		return askBranch.Call(ctx, peers, voter, b)
+		lent, err := askDuties.Call(ctx, peers, voter, struct{}{})
+		if err == nil && !slices.ContainsFunc(lent.Duties, func(d beacon.Duty) bool { return branch{d.Slot, d.DependentRoot} == b }) {
+			err = errOtherBranch
+		}
+		return struct{}{}, err
 	})
 	return err == nil
 }

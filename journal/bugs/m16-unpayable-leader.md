@@ -7,4 +7,4 @@ A model found this by reading the code.
 - **Fix:** Each relay judges its replaceable Gloas winners every 50 ms, and gives what it finds to `delivery.WhyNotSell`. A stop counts only once a quorum has been asked whether it has ended. P7 names both reasons.
 - **Test:** `TestAReplaceableBidOnAnotherBranchsPreferencesIsWithdrawn`, on running relays. No test stops the stake during an auction, and the simulator runs neither reason.
 - **A mistake:** At first a voter went by its own nodes' duties, and a tester (a model) had one stray node withdraw good bids everywhere. A quorum must now be on the voter's branch: see `TestAVoterOnABranchOfItsOwnHasNoQuorumToCutBy`.
-- **Cost:** The cut waits for that round trip, and for a quorum to be upgraded.
+- **Cost:** The cut waits for that round trip.

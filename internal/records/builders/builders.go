@@ -91,7 +91,6 @@ func Open(c Config) (l *List, err error) {
 		return nil, err
 	}
 	readAll.Handle(c.Peers, l.answer)
-	obeysMarks.Handle(c.Peers, func(context.Context, roster.RelayID, struct{}) (struct{}, error) { return struct{}{}, nil })
 	return l, nil
 }
 

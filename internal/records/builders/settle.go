@@ -3,13 +3,9 @@ package builders
 import (
 	"context"
 	"errors"
-	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
-	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 )
 
 // settleAfter is how many slots a lien is left alone once its slot has left this relay's window.
@@ -18,8 +14,9 @@ const settleAfter = 64
 var errSettled = errors.New("the liens of that slot have been settled")
 
 // Settle keeps ended liens from piling up. It reports whether some records may have become obsolete since its last call.
-func (l *List) Settle(ctx context.Context, oldest auction.Slot) (pruned bool, _ error) {
-	unmarked := l.mark(ctx, oldest-min(oldest, settleAfter))
+// It makes no mark while releases are mixed: v0.6.0 would keep what the rest deleted, and its list would seem to differ.
+func (l *List) Settle(ctx context.Context, oldest auction.Slot, isMixed func(context.Context) bool) (pruned bool, _ error) {
+	unmarked := l.mark(ctx, oldest-min(oldest, settleAfter), isMixed)
 	var marks [][]byte
 	l.Read(func(book *trust.Book) { marks = encode(book.Marks()) })
 	if digestOf(marks) == l.pruned.Load() {
@@ -38,9 +35,9 @@ func (l *List) Settle(ctx context.Context, oldest auction.Slot) (pruned bool, _ 
 }
 
 // mark reads a quorum first, since a lien that backs a released block may be on no other disks.
-func (l *List) mark(ctx context.Context, before auction.Slot) error {
+func (l *List) mark(ctx context.Context, before auction.Slot, isMixed func(context.Context) bool) error {
 	var crowded bool
-	if l.Read(func(book *trust.Book) { crowded = book.IsCrowded() }); !crowded || !l.hasCaughtUp() || !l.table.Roster().Votes(l.config.Self) || l.hasEarlierPeer(ctx) {
+	if l.Read(func(book *trust.Book) { crowded = book.IsCrowded() }); !crowded || !l.hasCaughtUp() || !l.table.Roster().Votes(l.config.Self) || isMixed(ctx) {
 		return nil
 	}
 	seen, err := l.readQuorum(ctx, commandPatience)
@@ -49,29 +46,6 @@ func (l *List) mark(ctx context.Context, before auction.Slot) error {
 		l.decide(func(*trust.Book) []trust.Entry { return marks })
 	}
 	return err
-}
-
-// obeysMarks is a call that v0.6.0 refuses.
-const obeysMarks rpc.Procedure[struct{}, struct{}] = "builders.marks"
-
-// hasEarlierPeer reports whether some running relay would keep what the rest deleted, so that its list seemed to differ.
-func (l *List) hasEarlierPeer(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, commandPatience)
-	defer cancel()
-	var calls errgroup.Group
-	members := l.table.Roster()
-	for region := range members.Regions() {
-		for _, peer := range slices.Concat(members.Voters(region), members.Followers(region)) {
-			calls.Go(func() error {
-				_, err := obeysMarks.Call(ctx, l.config.Peers, peer, struct{}{})
-				if _, refused := errors.AsType[*rpc.RemoteError](err); refused {
-					return err
-				}
-				return nil
-			})
-		}
-	}
-	return calls.Wait() != nil
 }
 
 func (l *List) isSettled(record []byte) (settled bool) {

@@ -9,10 +9,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
-	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
-	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
 )
 
 func soldIn(slot auction.Slot) auction.Pledge {
@@ -31,7 +28,7 @@ func (n *network) age(t *testing.T, slots auction.Slot) {
 
 func (n *network) settleLiens(t *testing.T, oldest auction.Slot) {
 	for _, r := range n.relays {
-		_, err := r.Settle(t.Context(), oldest)
+		_, err := r.Settle(t.Context(), oldest, func(context.Context) bool { return false })
 		require.NoError(t, err)
 		time.Sleep(time.Second)
 	}
@@ -80,11 +77,9 @@ func TestNoMarkEndsALienThatItsMakerHadMissed(t *testing.T) {
 func TestNoMarkIsMadeWhileARelayOfTheLastReleaseRuns(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n := start(t)
-		obeysMarks.Handle(n.Ports[replicatedtest.Follower], func(context.Context, roster.RelayID, struct{}) (struct{}, error) {
-			return struct{}{}, &rpc.RemoteError{Message: "unknown method"}
-		})
 		n.age(t, 1100)
-		n.settleLiens(t, 1100)
+		_, err := n.relays[0].Settle(t.Context(), 1100, func(context.Context) bool { return true })
+		require.NoError(t, err)
 		require.Equal(t, 1101, n.relays[0].table.Count())
 	})
 }
