@@ -73,4 +73,9 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	require.NoError(t, err)
 	slices.Sort(marked)
 	require.ElementsMatch(t, slices.Compact(marked), ids(`(?m)^\| \[([A-Z]\d+)\]\(\.\./journal/bugs/`, page))
+
+	readme, err := fs.ReadFile(project, "README.md")
+	require.NoError(t, err)
+	open, _, _ := strings.Cut(string(page), "## Limits")
+	require.Subset(t, ids(`\b([A-Z]\d+)\b`, readme), ids(`(?m)^\| \[([A-Z]\d+)\]`, []byte(open)), "the README names each open bug")
 }

@@ -185,7 +185,8 @@ func TestAValidBlockThatWasSoldEndsItsHoldThoughItsEntryRelayDied(t *testing.T) 
 	n := startSecured(t)
 	n.sellAndLoseVerdict(t, "valid", func(resume func() answer) bool {
 		resume()
-		return n.comesToHaveDebts(t, false)
+		require.True(t, n.comesToHaveDebts(t, false))
+		return true
 	})
 	require.Empty(t, n.account(t, euWest).Failures)
 }

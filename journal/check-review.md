@@ -497,3 +497,5 @@ A second reader (a model) read the changed tests and checkers up to 75c3551c, an
 | 29b0a5bd | No script in the repository passes `-short` |
 
 The outside check is not in the repository, and was not read. The changed mutants were read, but not run.
+
+Since that reading, `P7-stands` has lost its excuse for suspects, `burst_agreement` its limit on a date's age, and the hold's test its retry. The other weaker ones are not yet restored.

@@ -12,8 +12,6 @@ import (
 const (
 	// headerLimit is the time within which 99% of header requests must be answered.
 	headerLimit = 200 * time.Millisecond
-	// oldestDate is how late a request may be for its date to bind a relay.
-	oldestDate = 150 * time.Millisecond
 	// clockMemory is how long network time may stay wrong after the clocks are put right.
 	clockMemory = 4500 * time.Millisecond
 )
@@ -61,7 +59,7 @@ func burstAgreement(x *evidence.Index, c *Check) {
 	var skewed []evidence.Round
 	for _, round := range x.Rounds(history.SameDate) {
 		round = evidence.Filter(round, func(ask *history.Ask) bool {
-			return evidence.Answered(ask) && x.Chain.Live(&ask.Call, ask.Key) && (ask.Date == 0 || ask.Sent.Sub(ask.Date) <= oldestDate)
+			return evidence.Answered(ask) && x.Chain.Live(&ask.Call, ask.Key)
 		})
 		if len(round) < 2 || round[0].Outcome == history.NoBid && round.Dissenter() == nil {
 			continue

@@ -29,9 +29,8 @@ type replacements struct {
 	answered []replacement
 	steps    map[auction.Hash]*bid
 	barred   map[auction.PublicKey]bool
-	// suspicions are those that stand, and suspected all that there have been.
+	// suspicions are those that stand.
 	suspicions map[suspecting]*delivery.Suspicion
-	suspected  []*delivery.Suspicion
 }
 
 type suspecting struct {
@@ -41,7 +40,7 @@ type suspecting struct {
 
 func (p *process) suspect(s delivery.Suspicion) {
 	all := &p.world.replacements
-	all.suspicions[suspecting{p, s.Slot}], all.suspected = &s, append(all.suspected, &s)
+	all.suspicions[suspecting{p, s.Slot}] = &s
 }
 
 type replacement struct {
@@ -151,6 +150,5 @@ func (w *world) checkReplacements(p *process, q headers.Query, served *bid) {
 }
 
 func (w *world) mayHaveEnded(r replacement) bool {
-	suspect := slices.ContainsFunc(w.replacements.suspected, func(s *delivery.Suspicion) bool { return s.Bars(r.Key, r.Rank.Builder) != nil })
-	return suspect || w.replacements.barred[r.Rank.Builder] || slices.ContainsFunc(w.replacements.offered, func(b *bid) bool { return b.sequence > r.sequence && r.sharesLane(b) })
+	return w.replacements.barred[r.Rank.Builder] || slices.ContainsFunc(w.replacements.offered, func(b *bid) bool { return b.sequence > r.sequence && r.sharesLane(b) })
 }
