@@ -1,10 +1,12 @@
 package headers
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -42,4 +44,22 @@ func TestAStreamIsNotSteppedDownWhileItsLeaderRaisesOnCollateral(t *testing.T) {
 		require.True(t, answered)
 		require.Equal(t, want, got, name)
 	}
+}
+
+func TestAStreamShowsABuilderThatRaisesFasterThanItIsSimulated(t *testing.T) {
+	r := newRelay().at(start).refresh()
+	r.store(5, 0)
+	step := func(sequence uint64, pledged bool) *auction.Bid {
+		rank := auction.Rank{Value: auction.Wei(100 + sequence), Builder: auction.PublicKey{1}}
+		return &auction.Bid{ID: auction.Hash{9, byte(sequence)}, Key: key, Rank: rank, Sequence: sequence, Pledged: pledged}
+	}
+	r.gossip.Merge(step(1, false), 0, nil)
+	r.gossip.Merge(step(2, true), 0, nil)
+	got, answered := r.Snapshot().Winner(Query{Key: key.Bare(), Passed: true}, start)
+	require.True(t, answered)
+	var breach error
+	if got == nil || got.Sequence != 1 {
+		breach = errors.New("the stream does not send the valid bid of 101")
+	}
+	knownbug.Expect(t, "E8", breach)
 }
