@@ -499,3 +499,6 @@ A second reader (a model) read the changed tests and checkers up to 75c3551c, an
 The outside check is not in the repository, and was not read. The changed mutants were read, but not run.
 
 Since that reading, `P7-stands` has lost its excuse for suspects, `burst_agreement` its limit on a date's age, and the hold's test its retry. The other weaker ones are not yet restored.
+
+Two mutants then survived their stories. Gossip names a winner until it is imported, and an inquiry ends the loser's lien once it has a row. Three tries found no story that still needed `askWhoWon`, so that is deleted, and its mutant removes the inquiry's rule.
+The flood of notices met its far voter at another moment, and now also runs with simulations of 0 and 300 ms. Both old stories still run. Nobody else has read these.

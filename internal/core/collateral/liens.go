@@ -35,8 +35,6 @@ type lien struct {
 	// claim is the first that needed it, and held are those that wait for the disk.
 	claim *message.Claim
 	held  []heldClaim
-
-	askAt time.Duration
 }
 
 type heldClaim struct {

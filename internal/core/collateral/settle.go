@@ -10,16 +10,12 @@ import (
 // Discharge is an effect: the block has proved good or can never be released, so any relay's lien for it ends.
 type Discharge struct{ auction.Pledge }
 
-// settleLiens ends those of this run that are no longer needed, and seeks word of the rest.
+// settleLiens ends those of this run that are no longer needed. Inquiries end the rest.
 func (k *Keeper) settleLiens() {
 	for _, l := range k.liens {
-		switch {
-		case l.stage == discharged:
-		case k.isNeedless(l):
+		if l.stage != discharged && k.isNeedless(l) {
 			k.discharge(l)
 			k.letGo(l)
-		case !k.node.Covers(&l.Rank): // or else another relay has ended it
-			k.askWhoWon(l)
 		}
 	}
 }
@@ -41,13 +37,4 @@ func (k *Keeper) isProved(l *lien) bool {
 func (k *Keeper) hasLost(l *lien) bool {
 	_, sale := k.node.Rival(l.claim)
 	return sale != nil && sale.BlockHash != l.Rank.BlockHash
-}
-
-// askWhoWon shows the claim to the other voters, since gossip does not say which payload was released.
-func (k *Keeper) askWhoWon(l *lien) {
-	if signed, sale := k.node.Rival(l.claim); signed && sale == nil && k.isOver(l.Slot) && k.Due(l.askAt) {
-		probe := *l.claim
-		probe.Probe, l.askAt = true, k.After(Patience)
-		k.Broadcast(k.Roster.AllVoters(), &probe)
-	}
 }

@@ -134,7 +134,13 @@ func (w *world) askAll(key auction.Key, struck group, t *tally) {
 
 // The notices need a second page, so for a round trip no reply makes the far voter fresh. Bids that it merges meanwhile fall due early.
 func TestAFloodOfNoticesCostsAFarVoterNoDate(t *testing.T) {
-	far := shape{slotDuration: 12 * time.Second, linkPercent: 100, simulation: 200 * ms, regions: []region{{site: int(euWest), voters: 3}, {site: int(euNorth), voters: 3}, {site: int(tokyo), voters: 1}}}
+	for _, simulation := range []time.Duration{0, 200 * ms, 300 * ms} {
+		t.Run(simulation.String(), func(t *testing.T) { floodAFarVoter(t, simulation) })
+	}
+}
+
+func floodAFarVoter(t *testing.T, simulation time.Duration) {
+	far := shape{slotDuration: 12 * time.Second, linkPercent: 100, simulation: simulation, regions: []region{{site: int(euWest), voters: 3}, {site: int(euNorth), voters: 3}, {site: int(tokyo), voters: 1}}}
 	tellOn(t, far, func(s story) {
 		key := s.open(1)
 		s.runFor(2 * settleTime)

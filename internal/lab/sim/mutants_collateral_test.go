@@ -23,7 +23,7 @@ var collateralMutants = []mutant{
 	{"collateral backs one proposer", Secured, "collateral/collateral.go", " && !k.pledgedToAnother(bid)", ""},
 	{"no lien follows a later pledge", Secured, "collateral/liens.go", "k.isOver(pledge.Slot) || k.backsLater(pledge)", "false"},
 	{"a lien ends when its block loses the slot", Blameless, "collateral/settle.go", " || k.hasLost(l)", ""},
-	{"a voter asks what a rival block sold", Blameless, "collateral/settle.go", "k.askWhoWon(l)", ""},
+	{"a voter asks what a rival block sold", Blameless, "collateral/inquiry.go", " || slices.ContainsFunc(e.Staged, e.Lost)", ""},
 	{"a rival with the same payload ends no lien", Secured, "collateral/settle.go", " && sale.BlockHash != l.Rank.BlockHash", ""},
 	{"a sold block with no verdict is run again", Blameless, "collateral/collateral.go", "k.inquire()", ""},
 	{"a failure is reported once a quorum has withdrawn it", Withdrawn, "collateral/withdraw.go", "k.node.Withdraw(bid, func(won bool) {", "k.Refuse(request, refusal)\n_ = (func(won bool) {"},
