@@ -173,9 +173,8 @@ func (s *Story) orphaned(block common.Hash) bool {
 	left, kept := fateOf(next, block)
 	without := s.wentOnWithout(block)
 	s.lead, s.disputed = max(left, without)-kept, kept > 0 && left+without > 0 || without > 0 && s.builtOn(block)
-	// Whatever else the next slot built on is from this slot or before, and so is no descendant of the block.
-	standing := slices.Collect(s.standing(func(r *Record) []Parent { return r.NextParents }))
-	return len(standing) > 0 && !slices.Contains(standing, block) || isAbandoned(next, block) || without > max(kept, 1) // one relay's nodes may just be slow
+	// One relay's nodes may just be slow.
+	return s.skipped() || isAbandoned(next, block) || without > max(kept, 1)
 }
 
 // wentOnWithout counts the relays whose own nodes built the next slot on one of this slot's parents, and not on the block.
