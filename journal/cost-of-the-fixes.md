@@ -1,0 +1,14 @@
+# What the fixes since v0.6.0 cost
+
+eb72a14f and d81c7d07 alternated on one 32-core VM, by `experiments/workloads/run.sh BINARY 2 osprey kestrel replacing`, on new seeds. No run broke a promise.
+
+**The host was too busy for these to settle anything.** The VM's cores waited 310 to 570 s in each batch of three, where a quiet host gives under 11. So the manual keeps its figures until a quiet run.
+
+| p99, ms | Bid to everywhere | With eb72a14f | getHeader | With eb72a14f |
+|---|---|---|---|---|
+| `osprey` | 328, 375, 365 | 531, 374, 470 | 96, 88, 98 | 102, 121, 112 |
+| `kestrel` | 696 (void), 661 (void), 237 | 429, 433, 336 | 139, 188, 91 | 117, 182, 94 |
+| `replacing` | 370, 286, 260 | 288, 418, 318 | 153, 103, 105 | 125, 128, 93 |
+
+`replacing` also ran twice on 15 relays and 20 cores, at 819a512a, with the same seeds for both builds. Its p50 and p99 were 207 and 288, then 183 and 303, against 155 and 233, then 165 and 235.
+So replaceable bids seem about 60 ms slower at p99. The likely cause is that a replacement now waits for its signature to be checked, which was not timed alone.
