@@ -9,6 +9,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/testbuild"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/ingest/wholebody"
@@ -16,6 +17,9 @@ import (
 )
 
 func TestAStrangersLargestBodyFitsBesideItsInflater(t *testing.T) {
+	if testbuild.Race() {
+		t.Skip("the race detector cannot parse 42 MiB within the time that a body has")
+	}
 	text := smallBid(0, 100).JSON()
 	for extra := range 2 {
 		backend, _ := saving()
