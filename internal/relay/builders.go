@@ -9,7 +9,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
-	"github.com/tollgate-relay/tollgate/internal/ops/survey"
 	"github.com/tollgate-relay/tollgate/internal/records/builders"
 )
 
@@ -22,17 +21,8 @@ func (r *Relay) openBuilders(founds bool) (err error) {
 	return err
 }
 
-func (r *Relay) hasMixedReleases(ctx context.Context) bool {
-	for _, reply := range r.coop.Ask(ctx, survey.Patience, r.home().Relays, struct{}{}) {
-		if reply.Answer != nil && reply.Answer.Version != r.version {
-			return true
-		}
-	}
-	return false
-}
-
 func (r *Relay) settleLiens(oldest auction.Slot) {
-	pruned, err := r.builders.Settle(context.Background(), min(oldest, r.network.SlotAt(r.networkTime())), r.hasMixedReleases)
+	pruned, err := r.builders.Settle(context.Background(), min(oldest, r.network.SlotAt(r.networkTime())), r.level())
 	if err != nil {
 		r.log.Warn("could not clear away ended liens, and will try again", "error", err)
 	}

@@ -21,6 +21,4 @@ Marking that year took 0.5 s, and deleting it 2.9 s.
 **Not chosen.** Keeping old ended liens only on disk. A stale peer's copy of one would then put collateral on hold until the disk had been read.
 
 **A mistake.** The first version marked while v0.6.0 still ran. That stores a mark but deletes nothing, and a tester (a model) showed that `tollgate builders` then called its list different.
-A voter now asks every relay for its release first, as `TestNoMarkIsMadeWhileARelayOfTheLastReleaseRuns` shows.
-
-**Cost.** A mark has the form of an ended lien, so no level is needed. A relay of v0.6.0 that is down when one is made shows as different until it is upgraded.
+A voter then compared the relays' version strings, which missed one that was down. Marks now wait for level 7, as `TestNoMarkIsMadeWhileARelayOfTheLastReleaseRuns` shows.

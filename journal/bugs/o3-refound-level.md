@@ -5,6 +5,6 @@
 **Cause.** Only `rosters.json` had the level, and a new founding deletes that file. Damage to it did the same.
 
 **Fix.** The folder gets an empty `level.N` before `rosters.json` has level N, and a start reads both. Backups copy it.
-The new network still begins at level 6 and rises again, which is safe because a release reads every earlier format. v0.6.0 does not know the file.
+A new network may begin at a lower level, which is safe because a release reads every earlier format. v0.6.0 does not know the file.
 
 **Test.** `TestAFolderKeepsItsLevelWithoutItsRosters`.

@@ -10,10 +10,12 @@ import "fmt"
 type Level uint8
 
 const (
-	// First is the level at which a network is founded.
+	// First is v0.6.0's, and that of a network whose roster names none.
 	First Level = 6
+	// Mended has the fixes of v0.6.1 that v0.6.0 could not work beside.
+	Mended Level = 7
 	// Newest is the highest that this release knows.
-	Newest = First
+	Newest = Mended
 )
 
 // Range is the levels at which a relay can work, both included.

@@ -235,7 +235,7 @@ func (l *Epochs) candidate() *epoch {
 func (l *Epochs) add(held Epoch, saved node.Durable) *epoch {
 	t := &epoch{Epoch: held, Durable: saved, tenure: saved.Recovery.Tenure}
 	l.config.Node.Marks.Merge(t.Members, saved.Recovery)
-	t.Level, t.Untraced = max(t.Level, t.Seating.RisesTo, level.First), true
+	t.Level, t.Untraced = max(t.Level, t.Seating.RisesTo, t.FirstLevel, level.First), true
 	if t.lists(l.config.Node.Self, l.config.Key) && t.Level <= l.config.Offers.Newest {
 		config := l.config.Node
 		config.Roster, config.CloseAt, config.Saved, config.Seed = t.Members, t.CloseAt, saved, l.random.Uint64()

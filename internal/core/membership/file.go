@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -22,7 +23,9 @@ type File struct {
 	Fingerprint roster.Fingerprint
 	// Network is the full name of the network, which no successor changes.
 	Network string
-	Version uint32
+	// FirstLevel is the level at which the network was founded, or zero for level.First.
+	FirstLevel level.Level
+	Version    uint32
 	// Replaces is zero for a network's first roster, which needs nobody to make way.
 	Replaces roster.Fingerprint
 	// NotBefore is the soonest that the operators want it to take over.

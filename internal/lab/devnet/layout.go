@@ -9,6 +9,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
@@ -53,11 +54,19 @@ func writeNetwork(root string, s *scenario.Scenario, sites []site, options *Opti
 	signer := eth.GenerateKey()
 	r := &config.Roster{Name: "devnet", Regions: s.Network.Regions, CloseAt: s.Relay.CloseAt, ReplaceAfter: s.Relay.ReplaceAfter}
 	r.Found(time.Now().Add(24 * time.Hour)) // a layout may wait for its machines
+	for _, f := range s.Faults {            // an upgrade starts from the lowest level that it names
+		if f.Level != 0 {
+			r.FirstLevel = min(r.FirstLevel, f.Level)
+		}
+	}
 	if s.Chain.HasGloas() {
 		r.OnChainBuilder = onChainBuilder(s.Chain, options)
 	}
 	for _, site := range sites {
 		keys := config.NewKeys(signer)
+		if r.FirstLevel < level.Newest {
+			site.settings.MaxLevel = r.FirstLevel
+		}
 		if err := site.write(keys, options.BuilderKey); err != nil {
 			return nil, err
 		}

@@ -17,7 +17,7 @@ import (
 
 var upgradeSeeds = flag.Uint64("upgrade-seeds", 8, "how many seeds TestUpgradesAmidFaults plays")
 
-const thisLevel, nextLevel = level.Newest, level.Newest + 1
+const thisLevel, nextLevel = level.Newest - 1, level.Newest
 
 // runRelease restarts a relay on the release that offers a level.
 func (w *world) runRelease(r *relay, newest level.Level, span time.Duration) {
@@ -45,7 +45,7 @@ func (w *world) requireLevel(t *testing.T, want level.Level) {
 }
 
 func TestAnUpgradeAndTheWayBackSellEverySlot(t *testing.T) {
-	w := movingCoop(t, 1, 3, 1, 1)
+	w := movingCoopAt(t, thisLevel, 1, 3, 1, 1)
 	w.roll(nextLevel, w.relays[1:]...)
 	w.holdSlots(4)
 	assert.Equal(t, "it rises once a higher one is offered by relay 0", w.relays[2].process.node.Levels().Note)
@@ -67,7 +67,7 @@ func TestAnUpgradeAndTheWayBackSellEverySlot(t *testing.T) {
 }
 
 func TestAFollowerHoldsARiseBackUnlessItIsGone(t *testing.T) {
-	w := movingCoop(t, 1, 3, 1, 1)
+	w := movingCoopAt(t, thisLevel, 1, 3, 1, 1)
 	w.roll(nextLevel, w.relays[:5]...)
 	w.holdSlots(6)
 	w.requireLevel(t, thisLevel)
@@ -83,7 +83,7 @@ func TestAFollowerHoldsARiseBackUnlessItIsGone(t *testing.T) {
 }
 
 func TestALevelOutlastsMovesNewFilesAndLostDisks(t *testing.T) {
-	w := movingCoop(t, 1, 3, 1, 1)
+	w := movingCoopAt(t, thisLevel, 1, 3, 1, 1)
 	w.roll(nextLevel, w.relays...)
 	w.holdSlots(8)
 	w.die(8*w.slotDuration, 0)
@@ -97,7 +97,7 @@ func TestALevelOutlastsMovesNewFilesAndLostDisks(t *testing.T) {
 }
 
 func TestAFailingDiskGetsNoNewFormat(t *testing.T) {
-	w := movingCoop(t, 1, 3, 1, 1)
+	w := movingCoopAt(t, thisLevel, 1, 3, 1, 1)
 	w.roll(nextLevel, w.relays[1:]...)
 	w.relays[1].disk.failing.causes++
 	w.roll(nextLevel, w.relays[0])
@@ -107,7 +107,7 @@ func TestAFailingDiskGetsNoNewFormat(t *testing.T) {
 
 // The newcomer has the file that lists it, and never hears an answer that would tell it the level.
 func TestAVoterThatDoesNotKnowTheLevelCastsNoVote(t *testing.T) {
-	w := movingCoop(t, 1, 3, 1, 1)
+	w := movingCoopAt(t, thisLevel, 1, 3, 1, 1)
 	w.roll(nextLevel, w.relays...)
 	w.holdSlots(8)
 	w.demandChange(w.writeRoster(w.votersOnly(0, 2, 5), w.latestRoster().Listing()))
@@ -126,7 +126,9 @@ func TestUpgradesAmidFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			d := newDice(seed)
-			w := newWorld(seatsShape(d), d, Trace{})
+			s := seatsShape(d)
+			s.firstLevel = thisLevel
+			w := newWorld(s, d, Trace{})
 			end := w.slotStart(seatsSlots)
 			for _, r := range w.relays {
 				at := w.upTo(end / 3)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -44,7 +45,7 @@ type rosters struct {
 func (w *world) writeRoster(members []roster.Member, before *membership.File) *membership.File {
 	number := len(w.rosters.written) + 1
 	c := &membership.File{Document: []byte{byte(number)}, Fingerprint: roster.Fingerprint(number), Version: 1, Keys: map[roster.RelayID][32]byte{}}
-	c.ReplaceAfter = w.replaceAfter
+	c.ReplaceAfter, c.FirstLevel = w.replaceAfter, cmp.Or(w.firstLevel, level.Newest)
 	if before != nil {
 		c.Version, c.Replaces = before.Version+1, before.Fingerprint
 	}
@@ -62,7 +63,7 @@ func (w *world) writeRoster(members []roster.Member, before *membership.File) *m
 // found makes a roster the network's first, and installs it at its members.
 func (w *world) found(members []roster.Member) {
 	first := w.writeRoster(members, nil)
-	w.roster, w.rosters.epochs = first.Members, []membership.Epoch{{File: first, Level: level.First}}
+	w.roster, w.rosters.epochs = first.Members, []membership.Epoch{{File: first, Level: first.FirstLevel}}
 	w.rosters.worked = map[auction.Slot]roster.Fingerprint{}
 	for _, r := range w.relays {
 		r.installed = nil

@@ -11,14 +11,20 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // movingCoop has like regions, and has run for long enough that any of its relays could take a seat.
 func movingCoop(t *testing.T, seed uint64, regions, voters, followers int) *world {
 	t.Helper()
+	return movingCoopAt(t, level.Newest, seed, regions, voters, followers)
+}
+
+func movingCoopAt(t *testing.T, first level.Level, seed uint64, regions, voters, followers int) *world {
+	t.Helper()
 	t.Parallel()
-	s := shape{slotDuration: 3 * time.Second, linkPercent: 100, repairs: true, replaceAfter: 4 * time.Second}
+	s := shape{firstLevel: first, slotDuration: 3 * time.Second, linkPercent: 100, repairs: true, replaceAfter: 4 * time.Second}
 	for site := range regions {
 		s.regions = append(s.regions, region{site: site, voters: voters, followers: followers})
 	}

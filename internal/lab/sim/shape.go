@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -36,6 +37,8 @@ type shape struct {
 	repairs bool
 	// replaceAfter, unless zero, is how long a voter may be silent before it loses its seat.
 	replaceAfter time.Duration
+	// firstLevel, unless zero, is that of an earlier release which founds the network.
+	firstLevel level.Level
 
 	// How often an auction has a reorg, a bid is junk, and a proposer misbehaves.
 	reorgRate, junkRate, mischiefRate float64

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -17,7 +18,7 @@ const FoundWithin = 10 * time.Minute
 // Found makes a roster the first of a new network, whose voters start on empty disks by themselves until a time.
 func (r *Roster) Found(by time.Time) {
 	r.Identity, r.FoundBy = roster.Fingerprint(rand.Uint64()), new(by.UTC().Truncate(time.Second)) //nolint:gosec // a label, not a secret
-	r.Version, r.Replaces, r.FirstSlot = 1, 0, 0
+	r.Version, r.Replaces, r.FirstSlot, r.FirstLevel = 1, 0, 0, level.Newest
 }
 
 // SetName founds a new network, unless the roster has that name already. Fingerprints cover a name's

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
 )
@@ -19,6 +20,8 @@ type Roster struct {
 	Identity roster.Fingerprint `toml:"identity,omitempty"`
 	// FoundBy is when the voters of a first roster stop taking empty disks for a new network.
 	FoundBy *time.Time `toml:"found_by,omitempty"`
+	// FirstLevel is the level at which the network was founded. v0.6.0 wrote none.
+	FirstLevel level.Level `toml:"first_level,omitempty"`
 	// Version counts from 1. Each later one names the roster that it Replaces, and
 	// takes over at FirstSlot or as soon after as that roster's voters agree.
 	Version   uint32             `toml:"version,omitempty"`

@@ -46,7 +46,7 @@ func LoadSetup(path string) (s *Setup, err error) {
 	if s.Shelf, err = s.Relay.shelf(); err != nil {
 		return nil, err
 	}
-	if err := s.Relay.Offers().Admit(datadir.ReadLevel(s.Relay.DataDir)); err != nil {
+	if err := s.Relay.Offers().Admit(max(s.Roster.FirstLevel, datadir.ReadLevel(s.Relay.DataDir))); err != nil {
 		return nil, err // before anything opens a format that it may not know
 	}
 	i := slices.IndexFunc(s.Roster.Relays, func(m Member) bool { return m.Name == s.Relay.Name })

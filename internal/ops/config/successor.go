@@ -11,6 +11,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
@@ -43,6 +44,9 @@ func (r *Roster) validateSuccession(f *tomlfile.File) {
 func (r *Roster) Fingerprint() roster.Fingerprint {
 	hash := sha256.New()
 	fmt.Fprintf(hash, "%q %d %v %d\n", r.Network(), r.Version, r.Replaces, r.FirstSlot)
+	if r.FirstLevel > level.First {
+		fmt.Fprintln(hash, r.FirstLevel)
+	}
 	for _, m := range slices.SortedFunc(slices.Values(r.Relays), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) }) {
 		fmt.Fprintf(hash, "%d %d %t %x\n", m.ID, r.RegionOf(m), m.Voter, m.PeerKey[:])
 	}
@@ -60,7 +64,7 @@ func (r *Roster) File() *membership.File {
 	}
 	c := &membership.File{
 		Document: document, Fingerprint: r.Fingerprint(), Network: r.Network(), Version: r.Version, Replaces: r.Replaces, NotBefore: r.FirstSlot,
-		Members: r.members, ReplaceAfter: r.replaceAfter(), Keys: map[roster.RelayID][32]byte{}, Names: map[roster.RelayID]string{},
+		FirstLevel: r.FirstLevel, Members: r.members, ReplaceAfter: r.replaceAfter(), Keys: map[roster.RelayID][32]byte{}, Names: map[roster.RelayID]string{},
 	}
 	for _, m := range r.Relays {
 		c.Keys[m.ID], c.Names[m.ID] = m.PeerKey, m.Name

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
 )
@@ -192,4 +193,13 @@ func TestANewFoundingGivesNoFollowerTheSeatOfAVoterWithTheLastCopies(t *testing.
 	change.Voting = []string{"a-2", "b-1", "c-1", "d-1"}
 	_, err = r.Refounded(change, time.Now())
 	require.NoError(t, err)
+}
+
+func TestANewNetworkStartsAtTheNewestLevel(t *testing.T) {
+	var r Roster
+	r.Found(time.Now())
+	require.Equal(t, level.Newest, r.File().FirstLevel)
+	earlier := r
+	earlier.FirstLevel = 0
+	require.NotEqual(t, r.Fingerprint(), earlier.Fingerprint(), "relays that differ on it must not take their rosters for one")
 }

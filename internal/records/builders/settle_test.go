@@ -1,7 +1,6 @@
 package builders
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
@@ -28,7 +28,7 @@ func (n *network) age(t *testing.T, slots auction.Slot) {
 
 func (n *network) settleLiens(t *testing.T, oldest auction.Slot) {
 	for _, r := range n.relays {
-		_, err := r.Settle(t.Context(), oldest, func(context.Context) bool { return false })
+		_, err := r.Settle(t.Context(), oldest, level.Mended)
 		require.NoError(t, err)
 		time.Sleep(time.Second)
 	}
@@ -78,7 +78,7 @@ func TestNoMarkIsMadeWhileARelayOfTheLastReleaseRuns(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n := start(t)
 		n.age(t, 1100)
-		_, err := n.relays[0].Settle(t.Context(), 1100, func(context.Context) bool { return true })
+		_, err := n.relays[0].Settle(t.Context(), 1100, level.First)
 		require.NoError(t, err)
 		require.Equal(t, 1101, n.relays[0].table.Count())
 	})
