@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
 func TestNoBidIsTakenOnceTheClosingTimeMayHavePassed(t *testing.T) {
@@ -21,7 +22,9 @@ func TestNoBidIsTakenOnceTheClosingTimeMayHavePassed(t *testing.T) {
 		{-40 * ms, 70 * ms, auction.AuctionClosed},
 	} {
 		r := newRelay()
-		r.config.CloseAt, r.TimeDoubt = new(c.left-r.SlotStart(onSale.Slot)), func() time.Duration { return c.doubt }
+		r.config.CloseAt, r.TimeDoubt = new(c.left-r.SlotStart(onSale.Slot)), func() message.TimeDoubt {
+			return message.TimeDoubt{Earlier: max(-c.doubt, 0), Later: max(c.doubt, 0)}
+		}
 		request := r.offer(listed(1), 5)
 		assert.Equal(t, c.want, r.refusals[request], "%+v", c)
 	}

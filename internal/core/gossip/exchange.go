@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -66,6 +67,9 @@ func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
 	}
 	asker, _ := g.host.Roster.Member(to.Peer)
 	state.Held, state.Progress = held, g.Visibility.Describe(asker.Voter)
+	if !asker.Voter && g.host.Level >= level.Mended {
+		state.TimeDoubt = g.clock.Doubt()
+	}
 	for _, step := range g.lacked(pull) {
 		state.Lacked = append(state.Lacked, step.ID)
 	}

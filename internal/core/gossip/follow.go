@@ -90,6 +90,7 @@ func (f *follower) hasStandIn() bool {
 func (f *follower) heard(from host.Route, state *message.State) {
 	h, peer := f.host, from.Peer
 	f.sample(from, state, state.Network)
+	f.clock.Inherit(peer, state.TimeDoubt)
 	if h.Now-state.Asked.At >= goingStale {
 		return // a reply that sat in a queue says nothing of its sender now
 	}

@@ -47,8 +47,8 @@ type Host struct {
 
 	// The clocks at the current event. Now is monotonic, and the others count from genesis.
 	Now, Wall, NetworkTime time.Duration
-	// TimeDoubt returns how much later than network time it may be, or earlier. It is zero unless replaced.
-	TimeDoubt func() time.Duration
+	// TimeDoubt returns how far out network time may be. It is zero unless replaced.
+	TimeDoubt func() message.TimeDoubt
 
 	effects  []Effect
 	loopback []message.Message
@@ -68,7 +68,7 @@ func New(r *roster.Roster, id roster.RelayID, slotDuration time.Duration, seed u
 	return &Host{
 		Roster: r, Self: self, Peers: peers.NewView(r, self), Boot: seed, SlotDuration: slotDuration, Now: now, wake: now, heldUpAt: now, pausedAt: now,
 		AttestationsDue: func(auction.Slot) time.Duration { return slotDuration / 3 },
-		TimeDoubt:       func() time.Duration { return 0 },
+		TimeDoubt:       func() message.TimeDoubt { return message.TimeDoubt{} },
 		PayloadDue:      func(auction.Slot) time.Duration { return 0 },
 		ParentRootOf:    func(auction.Opening) auction.Hash { return auction.Hash{} },
 		Notices:         notices.NewBoard(uint32(seed)), //nolint:gosec // any part of it will do
@@ -91,10 +91,10 @@ func (h *Host) Begin(now, wall, networkTime time.Duration) {
 }
 
 // EarliestTime is network time for what must not be done too soon.
-func (h *Host) EarliestTime() time.Duration { return h.NetworkTime + min(h.TimeDoubt(), 0) }
+func (h *Host) EarliestTime() time.Duration { return h.NetworkTime - h.TimeDoubt().Earlier }
 
 // LatestTime is network time for what must not be done too late.
-func (h *Host) LatestTime() time.Duration { return h.NetworkTime + max(h.TimeDoubt(), 0) }
+func (h *Host) LatestTime() time.Duration { return h.NetworkTime + h.TimeDoubt().Later }
 
 // HeldUpWithin reports whether the relay has lately been starting, paused or short of CPU.
 func (h *Host) HeldUpWithin(span time.Duration) bool { return h.Now-h.heldUpAt <= span }

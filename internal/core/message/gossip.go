@@ -85,7 +85,12 @@ type State struct {
 	Notices notices.Page
 	// Offers are only for an asker that is Recovering.
 	Offers []Offer
+	// TimeDoubt is the sender's about Network, for a follower.
+	TimeDoubt TimeDoubt `level:"7"`
 }
+
+// TimeDoubt is how much earlier, and how much later, than a relay's network time it may be.
+type TimeDoubt struct{ Earlier, Later time.Duration }
 
 // Path is how a relay reaches one region.
 type Path struct {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -37,6 +38,8 @@ type sample struct {
 	takenAt   time.Duration
 	// heardAt is the latest exchange, kept or not.
 	heardAt time.Duration
+	// doubt is the peer's own, if the reading was its network time.
+	doubt message.TimeDoubt
 }
 
 // margin is how far the peer's clock may be from offset: all of the exchange may have been spent on one leg.
@@ -55,7 +58,7 @@ type Clock struct {
 	voter     bool
 	samples   []sample
 	median    time.Duration
-	doubt     time.Duration
+	doubt     message.TimeDoubt
 	revisedAt time.Duration
 	known     bool
 	// expected settles a tie between two halves of the voters. It is the last median that
@@ -86,7 +89,7 @@ func (c *Clock) Sample(peer roster.RelayID, wall, askedAt, now time.Duration) {
 		return
 	}
 	s := sample{peer: peer, offset: wall + roundTrip/2 - now, roundTrip: roundTrip, takenAt: now, heardAt: now}
-	i := slices.IndexFunc(c.samples, func(held sample) bool { return held.peer == peer })
+	i := c.indexOf(peer)
 	if i < 0 {
 		c.samples = append(c.samples, s)
 		c.known = false
@@ -100,6 +103,17 @@ func (c *Clock) Sample(peer roster.RelayID, wall, askedAt, now time.Duration) {
 		c.samples[i] = s
 	}
 	c.samples[i].heardAt = now
+}
+
+// Inherit records a doubt that a follower's source has about the time that it has just given.
+func (c *Clock) Inherit(peer roster.RelayID, doubt message.TimeDoubt) {
+	if i := c.indexOf(peer); i >= 0 {
+		c.samples[i].doubt = doubt
+	}
+}
+
+func (c *Clock) indexOf(peer roster.RelayID) int {
+	return slices.IndexFunc(c.samples, func(held sample) bool { return held.peer == peer })
 }
 
 // Settled reports whether this clock has had more to go by than its own guess.
@@ -138,14 +152,23 @@ func (c *Clock) revise(now, own time.Duration) {
 		c.guide = nil
 	}
 	c.median, c.revisedAt, c.known = c.estimate(own), now, true
-	c.doubt = min(max(c.otherReading(own)-c.median, -maxDoubt), maxDoubt)
-	if c.doubt.Abs() <= trustWithin {
-		c.doubt = 0
+	c.doubt = message.TimeDoubt{}
+	c.allowFor(c.otherReading(own))
+	if !c.voter && len(c.samples) > 0 {
+		source := c.bestSource()
+		c.allowFor(source.offset - source.doubt.Earlier)
+		c.allowFor(source.offset + source.doubt.Later)
 	}
 }
 
-// Doubt returns how much later than Now it is, or earlier, if the links are even and it is a clock that misleads.
-func (c *Clock) Doubt() time.Duration { return c.doubt }
+func (c *Clock) allowFor(reading time.Duration) {
+	if later := min(max(reading-c.median, -maxDoubt), maxDoubt); later.Abs() > trustWithin {
+		c.doubt = message.TimeDoubt{Earlier: max(c.doubt.Earlier, -later), Later: max(c.doubt.Later, later)}
+	}
+}
+
+// Doubt returns how much earlier or later than Now it may be, if the links are even and it is a clock that misleads.
+func (c *Clock) Doubt() message.TimeDoubt { return c.doubt }
 
 func (c *Clock) otherReading(own time.Duration) time.Duration {
 	switch {

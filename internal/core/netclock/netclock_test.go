@@ -1,13 +1,12 @@
 package netclock
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -188,11 +187,11 @@ func TestAClockThatTheLinksHideIsDoubted(t *testing.T) {
 				exchange(c, peer, 0, 80*ms, 80*ms)
 			}
 			assert.Equal(t, now+ahead, c.Now(now, now+ahead))
-			assert.Equal(t, -ahead, c.Doubt())
+			assert.Equal(t, doubtOf(ahead), c.Doubt())
 		}
 		follower := hearing(false, ahead)
 		assert.Equal(t, now+ahead, follower.Now(now, now))
-		assert.Equal(t, -ahead, follower.Doubt(), "by a follower of that voter")
+		assert.Equal(t, doubtOf(ahead), follower.Doubt(), "by a follower of that voter")
 	}
 }
 
@@ -201,20 +200,36 @@ func TestOnePeerIsEnoughToDoubtAClock(t *testing.T) {
 		c := New(true)
 		exchange(c, 1, 0, 80*ms, 80*ms)
 		c.Now(now, now+ahead)
-		assert.Equal(t, -ahead, c.Doubt())
+		assert.Equal(t, doubtOf(ahead), c.Doubt())
 	}
 }
 
+// doubtOf is what a relay needs whose network time is so far ahead.
+func doubtOf(ahead time.Duration) message.TimeDoubt {
+	return message.TimeDoubt{Earlier: max(ahead, 0), Later: max(-ahead, 0)}
+}
+
 func TestAFollowerDoubtsAHiddenClockThatItSharesWithItsVoter(t *testing.T) {
-	const ahead = -70 * ms
-	voter := New(true)
-	for peer := range roster.RelayID(4) {
-		exchange(voter, peer, 0, 80*ms, 80*ms)
+	for _, ahead := range []time.Duration{-70 * ms, 70 * ms} {
+		source := New(true)
+		for peer := range roster.RelayID(4) {
+			exchange(source, peer, 0, 80*ms, 80*ms)
+		}
+		for depth := range 2 {
+			follower := New(false)
+			exchange(follower, 0, source.Now(now, now+ahead)-now, ms, ms)
+			follower.Inherit(0, source.Doubt())
+			assert.Equal(t, now+ahead, follower.Now(now, now+ahead))
+			assert.Equal(t, doubtOf(ahead), follower.Doubt(), "at depth %d", depth)
+			source = follower
+		}
 	}
-	follower := hearing(false, voter.Now(now, now+ahead)-now)
-	var breach error
-	if follower.Now(now, now+ahead)+follower.Doubt() != now {
-		breach = errors.New("neither of the follower's readings is right")
-	}
-	knownbug.Expect(t, "E7", breach)
+}
+
+func TestAFollowerAllowsForItsOwnClockAndItsSourcesDoubtAtOnce(t *testing.T) {
+	follower := New(false)
+	exchange(follower, 0, -50*ms, ms, ms)
+	follower.Inherit(0, doubtOf(-50*ms))
+	follower.Now(now, now-70*ms)
+	assert.Equal(t, message.TimeDoubt{Earlier: 20 * ms, Later: 50 * ms}, follower.Doubt())
 }

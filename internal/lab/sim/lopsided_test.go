@@ -92,3 +92,22 @@ func farApart() shape {
 	}
 	return sh
 }
+
+func TestAFollowerThatSharesItsVotersFastClockReleasesNothingEarly(t *testing.T) {
+	sh := farApart()
+	sh.regions[2].followers = 9 // the last follows a follower
+	tellOn(t, sh, func(s story) {
+		for _, r := range s.list(in(2)) {
+			r.skew = 65 * ms
+		}
+		signed := s.sign(s.save(s.open(1), 1, usEast))
+		s.runUntil(s.slotStart(1) - 600*ms)
+		for _, r := range s.list(in(2)) {
+			s.deliver(signed, r, false)
+		}
+		s.runUntil(s.slotStart(1) - 5*ms)
+		assert.Zero(t, signed.publications)
+		s.runFor(time.Second)
+		assert.True(t, signed.broadcast)
+	})
+}
