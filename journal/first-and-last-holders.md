@@ -12,4 +12,4 @@ A bid's first holders are a quorum, and so are those that hold it as it expires.
 
 A first holder's claim travels as a tenure whose members are not marked as voters. v0.6.0 can make no roster of those, and passes over it. After a rollback it drops the new fields of the stored record, and the slots that depended on them get 410 until the next upgrade.
 
-These rules are tested on the ledger's own rig and on real relays. The simulator does not run the ledger.
+These rules are tested on the ledger's own rig, under seeded faults in `internal/lab/aging`, and on real relays.

@@ -115,13 +115,14 @@ type rosterRefoundCmd struct {
 }
 
 func (c *rosterRefoundCmd) Run() error {
-	if installed, agreed := rostersOnDisk("tollgate.toml"); c.Edits.From == "" && agreed != nil && installed.Fingerprint() != agreed.Listing().Fingerprint {
+	installed, agreed := rostersOnDisk("tollgate.toml")
+	if c.Edits.From == "" && agreed != nil && installed.Fingerprint() != agreed.Listing().Fingerprint {
 		return fmt.Errorf("the installed roster is version %d (%v), but the last that this relay saw take over is version %d (%v), whose voters may hold the bids\n"+
 			"Give the roster that was in force as --from. `tollgate roster show` prints this relay's",
 			installed.Version, installed.Fingerprint(), agreed.Version, agreed.Listing().Fingerprint)
 	}
 	return c.Edits.print(func(r *config.Roster, change config.Change) (*config.Roster, error) {
-		return r.Refounded(change, time.Now().Add(config.FoundWithin))
+		return r.Refounded(change.SeatedAs(r, agreed), time.Now().Add(config.FoundWithin))
 	})
 }
 

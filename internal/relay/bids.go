@@ -217,5 +217,5 @@ func (r *Relay) SavedBid(ctx context.Context, slot auction.Slot, blockHash aucti
 	_, p, err := r.askForPayload(ctx, func(request host.RequestID) node.Event {
 		return node.ReadBack{Request: request, Slot: slot, BlockHash: blockHash, Builder: builder}
 	})
-	return p, r.unlessExpired(slot, err)
+	return p, r.unlessExpired(ctx, slot, err)
 }

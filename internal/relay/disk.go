@@ -88,9 +88,6 @@ func (r *Relay) applyRetention(ctx context.Context) {
 		backup.Tidy(r.setup.Relay.DataDir)
 		now := r.now()
 		before := r.timetable.KeepFrom(reach.Follow(r.auctions.Newest(), now.Wall, now.Mono))
-		if r.archive.filler != nil {
-			before = r.repairer.Archived(before, r.archive.filler.Secure)
-		}
 		if err := r.repairer.Expire(before); err != nil {
 			r.log.Warn("could not delete old bids", "error", err)
 		}

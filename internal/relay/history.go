@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/archive"
+	"github.com/tollgate-relay/tollgate/internal/payload/repairer"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 )
 
@@ -25,19 +27,22 @@ type archived struct {
 	reader *archive.Reader
 }
 
-func (r *Relay) openArchive() {
-	if shelf := r.setup.Shelf; shelf != nil {
-		uploads := pace.New(r.linkBits()/8*archivePercent/100, func(ctx context.Context) { r.repairer.AwaitTurn(ctx) })
-		r.archive.reader = archive.NewReader(shelf, r.network.ID())
-		r.archive.filler = archive.NewFiller(archive.Config{Shelf: shelf, Store: r.store, Network: r.network.ID(), Closed: r.lastClosedSlot, Pace: uploads, Logger: r.log})
+func (r *Relay) openArchive() repairer.Archive {
+	shelf := r.setup.Shelf
+	if shelf == nil {
+		return nil
 	}
+	uploads := pace.New(r.linkBits()/8*archivePercent/100, func(ctx context.Context) { r.repairer.AwaitTurn(ctx) })
+	r.archive.reader = archive.NewReader(shelf, r.network.ID())
+	r.archive.filler = archive.NewFiller(archive.Config{Shelf: shelf, Store: r.store, Network: r.network.ID(), Closed: r.lastClosedSlot, Pace: uploads, Logger: r.log})
+	return r.archive.filler
 }
 
 func (r *Relay) linkBits() int64 { return int64(r.setup.Relay.BulkMbit) * 1_000_000 }
 
 // expiredBelow returns how far retention may have deleted bids. A new disk's own deletions lag behind that.
 func (r *Relay) expiredBelow() auction.Slot {
-	return max(r.store.ExpiredBelow(), auction.Slot(r.store.Bookmark(store.Missed)), r.timetable.KeepFrom(r.newestSlot()))
+	return max(r.store.ExpiredBelow(), auction.Slot(r.store.Bookmark(store.Missed)), auction.Slot(r.store.Bookmark(store.Lapsed)), r.timetable.KeepFrom(r.newestSlot()))
 }
 
 func (r *Relay) newestSlot() auction.Slot {
@@ -77,8 +82,14 @@ func (r savedBids) find(slot auction.Slot, blockHash auction.Hash) (valid, stage
 }
 
 // unlessExpired keeps a relay from saying that a bid was never saved, or blaming its peers alone, when the disks have deleted its slot.
-func (r *Relay) unlessExpired(slot auction.Slot, err error) error {
-	switch refusal, ok := errors.AsType[*auction.Refusal](err); {
+func (r *Relay) unlessExpired(ctx context.Context, slot auction.Slot, err error) error {
+	refusal, ok := errors.AsType[*auction.Refusal](err)
+	if ok && refusal.Code == auction.UnknownBid && slot >= r.expiredBelow() && !timetable.IsLive(slot, r.newestSlot()) {
+		if lapsed, unsure := r.ledger.HasLapsed(ctx, slot); !lapsed {
+			return cmp.Or(unsure, err)
+		}
+	}
+	switch {
 	case !ok || slot >= r.expiredBelow():
 	case refusal.Code == auction.UnknownBid:
 		return auction.Refuse(auction.Expired, "slot %d is past the retention period, and no archive has such a bid", slot)

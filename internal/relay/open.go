@@ -136,8 +136,8 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		Self: self, Term: epochs.RepairTerm(),
 		Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Damaged: r.diskDamaged, MayBePutBack: r.tables.Withheld, Logger: r.log,
 		LinkBitsPerSecond: r.linkBits(), UntilLull: r.untilLull, Deleting: func(before auction.Slot) { r.ledger.Retire(before) },
+		Archive: r.openArchive(), Level: r.level,
 	})
-	r.openArchive()
 	backup.Tidy(settings.DataDir)
 	if !intact {
 		if err := patiently(r.repairer.Doubt); err != nil {

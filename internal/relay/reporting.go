@@ -48,7 +48,7 @@ func (r *Relay) openReporting() (err error) {
 		Dir: filepath.Join(r.setup.Relay.DataDir, "ledger"), Self: r.setup.Self.ID, Roster: r.home().Members(),
 		Peers: r.calls, Group: &r.tables, Store: r.store, Closed: r.lastClosedSlot,
 		Repaired: func() bool { return r.repairer.Progress().Whole }, AwaitLull: r.awaitLull, Logger: r.log,
-		TraceSlots: r.timetable.SlotsBeyond(r.setup.Relay.TraceRetention.Duration), KeepFrom: r.timetable.KeepFrom,
+		TraceSlots: r.timetable.SlotsBeyond(r.setup.Relay.TraceRetention.Duration), KeepFrom: r.timetable.KeepFrom, Level: r.level,
 		Refilling: func() bool { return r.store.WholeFrom() == repair.Refilling || r.store.Unchecked() },
 	})
 	if err != nil {

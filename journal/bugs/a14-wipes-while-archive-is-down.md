@@ -4,14 +4,14 @@
 
 **Cause.** An empty disk has nothing to archive, so its retention disowned every overdue slot. Audits then took those bids for expired. An inventory also disowns one slot more than has expired, which was the very slot that waited.
 
-**Fix.** With an archive, a slot expires at a voter only once repair has brought it all that it should have. A follower goes no further than its last bid. Each of a bid's first holders then keeps its slot, is being refilled, or has archived it. Retention also stays a slot behind the archive.
-Asking only that the archive answers would not cover one that is full or slow.
+**Failed attempts.** Two fixes went by the voter's own disk: expire nothing during a refill, and nothing beyond the newest upload. Testers lost 24 of 24 bids after the first. The second left a voter whose uploads were ahead.
+They remain only for level 6, where no poll can be sent.
 
-A second tester still lost 24 of 24 bids, where the new quorum needed voters that had never held any, or whose disks had been full. So no voter now disowns a slot beyond its own newest upload, and it goes back to archive what repair puts there.
+**Fix.** With an archive, a slot expires at a relay only once a poll has shown that each of its bids is in one (`core/repair/poll.go`). That holds unless the voters that wait, are silent or have lost bids are a quorum of some roster.
+What a relay has checked goes back whenever an earlier slot gains a bid. What a start on a full disk, or level 6, has disowned is taken back.
 
-**Still open.** A voter whose uploads are ahead of the holders', with its own archive or in a backlog, still disowns their slots. If a change then needs it in a holder's place, the bids are left short with `REPAIR` at 0.
-A call that asks each voter for its first waiting slot was written, and left out since it needs a new level. `TestAVoterWhoseUploadsAreAheadDisownsNoSlotThatWaits` is expected to fail.
+Waiting for every voter was not chosen, since one relay's bad key would then fill every disk.
 
-**Tests.** `TestAVoterWithNothingToArchiveDisownsNoSlotThatWaits`, `TestWipesLoseNoBidThatWaitsForTheArchive` and `TestAFollowerDisownsNoSlotThatItMayBeGivenToArchive`. The simulator has no retention.
+**Tests.** `TestAVoterWhoseUploadsAreAheadDisownsNoSlotThatWaits`, `TestWipesLoseNoBidThatWaitsForTheArchive`, `TestOneVotersArchiveFillsNoOtherDisk`, and the seeds of `internal/lab/aging`.
 
-**Cost.** With an archive, a voter deletes nothing during a refill or its start's audit, unless its disk is full.
+**Cost.** A few small messages to each voter in each slot, and up to one more listing of the archive. A voter deletes nothing while a quorum's archives are down, or while a quorum has no archive and keeps its bids.

@@ -12,6 +12,6 @@
 **Fix.** If the voters that stay may lack a copy, `roster refound` refuses to give a surviving voter's seat to another relay. It takes `--voting`, as `roster next` does.
 Waiting for every follower was not chosen, since one dead follower would then stop the founding.
 
-**What is left.** A survivor can still be demoted by hand, or to keep its region's voters odd. Start it with the rest.
+**What is left.** A survivor can still be demoted [by hand](x8-demoted-at-a-founding.md). Start it with the rest.
 
 **Test.** `TestANewFoundingGivesNoFollowerTheSeatOfAVoterWithTheLastCopies`.

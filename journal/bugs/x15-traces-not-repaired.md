@@ -1,12 +1,21 @@
 # X15: traces are lost within their period once a quorum has been replaced
 
-**Open.** A model read it in the records. The answer is 410, and never part of a list.
+**Found** by a model, in the records, and then shown on running relays. After wipes in turn, each with `REPAIR` at 0, slots got 410 within `trace_retention`.
 
-**Cause.** Repair restores a row only with its bid.
+**Cause.** Repair restored a row only with its bid.
 
-**Judged on paper, and not built.** A refilled voter could fetch each old slot's whole list and vouch for that, with no change of the wire. In a region of seven it would then hold several times its share of a year's rows, which could fill its disk.
-Holding only a share needs an audit of rows, or a third [kind of claim](../first-and-last-holders.md).
+**Fix.** Once the loss of one more region's disks would end a slot's list, each voter with no tenure of it fetches the whole list and earns one (`records/ledger/mend.go`). `REPAIR` counts that. The wire is unchanged.
 
-Nothing scrubs the archive either, and an unseated relay's own archive is out of reach.
+| Option | Result, by reasoning |
+|---|---|
+| Take only the rows that are short of a quorum | Wrong. Rows then move between voters, and one that is restored from an older backup vouches without those that it was given |
+| Mend after every wipe or move of seats | 35 voters would each read a year's rows for one dead voter |
+| Whole lists, once the margin is down to one region | Chosen |
 
-**Test.** `TestTracesOutliveWipesInTurn` is expected to fail.
+`internal/lab/aging` found two more ways to a 410, in 6 of its first 60 seeds. A full disk wrote no rows for its last bids, and deleted each slot before its audit could end, which counted as a loss.
+On running relays, a slot that expired during a change of roster was in nobody's tenure. All three are fixed.
+
+**Tests.** `TestTracesOutliveWipesInTurn`, `TestListsOfSeveralPagesAreMendedWhole`, `TestPartOfAListEarnsNoTenure`, `TestATenureCoversItsRostersLastSlots` and those seeds.
+
+**Cost.** A mended voter has all of those slots' rows: 1.5 times its share among three voters, and three times among 35. It stops with 5% of its disk free.
+It fetches 500 rows for each round trip, so a busy year takes days. Nothing scrubs the archive, and an unseated relay's own archive is out of reach.

@@ -1,12 +1,14 @@
 # X8: a network that is founded again may deny a demoted voter's bids
 
-**Open.** A model read it in the code. The ledger's rig shows the empty list. It has not been run on real relays.
+**Found** by a model, in the code. The ledger's rig showed the empty list.
 
 **Cause.** A founding roster has no past, so nobody asks its followers. One that holds bids passes them on in its own audit, and until then the voters deny them.
+`roster refound` made such a roster if a survivor was demoted to keep its region's voters odd, or if seats had moved and `--voting` was left out.
 
-**Judged on paper, and not built.** Waiting for every follower after a founding would let one that never starts stop a new network's data API, since no relay can tell a first founding from a later one.
-`roster refound` could name the voters that it demotes, as a former roster. That changes the roster file.
+**Fix.** It demotes no survivor that may have a last copy, and goes by the seats in the relay's own folder unless it is given `--voting`. That also covers the tables.
 
-**Narrowed.** `roster refound` [now refuses](n-promoted-at-a-founding.md) to give such a voter's seat to another relay.
+Waiting for every follower was not chosen, since one that never starts would stop a new network's data API. Naming the demoted in the file would guard no more rosters than this does.
 
-**Test.** `TestADemotedVotersBidsAreNotDenied` is expected to fail.
+**Tests.** `TestANewFoundingDemotesNoVoterWithTheLastCopiesToKeepARegionOdd` and `TestANewFoundingGoesByTheSeatsThatTheRelayLastSaw`. They replace a test that put a bid on a follower alone.
+
+**Cost and what is left.** A region with two survivors of three needs a third relay before the founding. A first roster that is written by hand is not checked.

@@ -159,7 +159,7 @@ func (m *Machine) noteAbsent(a *audit) {
 			p.needed.remove(a.slots)
 		}
 	}
-	for _, r := range append([]Former{{m.roster, lastSlot}}, m.past.Former...) {
+	for _, r := range m.rosters() {
 		unknown := func(id roster.RelayID) bool {
 			inventory := a.inventories[id]
 			return inventory == nil || inventory.Failed || inventory.WholeFrom >= r.Until

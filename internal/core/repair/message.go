@@ -15,6 +15,21 @@ type Message struct {
 	Inventory *Inventory
 	Order     *Order
 	Stored    *Stored
+	Poll      *Poll   `level:"7"`
+	Polled    *Polled `level:"7"`
+}
+
+// Poll asks a relay to make sure that its bids before a slot are archived, and how far it has.
+type Poll struct {
+	Round  uint64
+	Before auction.Slot
+}
+
+// Polled answers a Poll.
+type Polled struct {
+	Round uint64
+	// Below is the slot before which none of the sender's bids waits for an archive. WholeFrom is as in an Inventory.
+	Below, WholeFrom auction.Slot
 }
 
 // Hello asks whether a voter is alive, or replies that it is.

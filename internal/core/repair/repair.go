@@ -38,6 +38,8 @@ type Config struct {
 	Mark uint64
 	// Width, if set, replaces RangeWidth, so that a short test has many ranges.
 	Width Width
+	// Archived answers a Poll. It is doubtful if the disk may be a snapshot.
+	Archived func(before auction.Slot) (below auction.Slot, doubtful bool)
 }
 
 // Refilling is the WholeFrom of a disk that may lack bids which it once had.
@@ -102,6 +104,9 @@ type Machine struct {
 	wholeFrom  auction.Slot
 	keepsFrom  auction.Slot
 
+	poll     poll
+	archived func(auction.Slot) (auction.Slot, bool)
+
 	effects Effects
 }
 
@@ -122,6 +127,8 @@ func New(now time.Duration, config Config) *Machine {
 		wholeFrom: config.WholeFrom,
 		width:     cmp.Or(config.Width, RangeWidth),
 		parts:     map[auction.Slot]holdings{},
+		poll:      poll{round: config.Incarnation, answers: map[roster.RelayID]Polled{}, earlier: map[roster.RelayID]Polled{}},
+		archived:  config.Archived,
 	}
 	if config.Mark == markOf(m.home, m.oldest) && m.wholeFrom != Refilling {
 		m.mark, m.resumed = config.Mark, true
@@ -227,12 +234,16 @@ func (m *Machine) Damaged(slots Span) {
 }
 
 // Expired reports that this relay is about to delete the bids before a slot. Other voters may keep them for longer.
+// A lower slot than the last takes the rest back.
 func (m *Machine) Expired(before auction.Slot) {
 	if before > m.keepsFrom && m.isMember(m.self) {
 		m.due.add(Span{First: m.keepsFrom, Last: before - 1})
 		if m.width.Of(before) != m.width.Of(m.keepsFrom) {
 			m.proveRangeBefore(m.keepsFrom) // without this relay's copies
 		}
+		m.keepsFrom = before
+	} else if before < m.keepsFrom {
+		m.fallBehind(Span{First: before, Last: m.keepsFrom})
 		m.keepsFrom = before
 	}
 }
@@ -262,7 +273,11 @@ func (m *Machine) Receive(now time.Duration, from roster.RelayID, msg Message) {
 	case msg.Inventory != nil && slices.Contains(m.asked, from):
 		m.reached(now, from)
 		m.takeInventory(now, from, msg.Inventory)
+	case msg.Polled != nil && slices.Contains(m.asked, from):
+		m.takePolled(from, msg.Polled)
 	case !m.isMember(from):
+	case msg.Poll != nil:
+		m.answerPoll(now, from, msg.Poll)
 	case msg.Query != nil:
 		m.effects.Lists = append(m.effects.Lists, List{from, *msg.Query})
 	case msg.Order != nil && msg.Order.From != m.self && len(msg.Order.Refs) > 0 && len(msg.Order.Refs) <= MaxOrdered:
@@ -274,6 +289,9 @@ func (m *Machine) Receive(now time.Duration, from roster.RelayID, msg Message) {
 
 // Serves reports whether a relay may fetch this one's bids.
 func (m *Machine) Serves(id roster.RelayID) bool { return m.roster.Votes(id) || m.latest.Votes(id) }
+
+// rosters returns those whose voters may hold bids.
+func (m *Machine) rosters() []Former { return append([]Former{{m.roster, lastSlot}}, m.past.Former...) }
 
 func (m *Machine) votes() bool { return m.roster.Votes(m.self) }
 

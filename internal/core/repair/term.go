@@ -29,7 +29,7 @@ func (m *Machine) Follow(now time.Duration, term Term) {
 		return
 	}
 	next := New(now, Config{Self: m.self, Term: term, Incarnation: m.round + 1, Closed: m.closed, Width: m.width, WholeFrom: m.handOn(term.From)})
-	next.heardAt = m.heardAt
+	next.heardAt, next.archived, next.poll.round = m.heardAt, m.archived, m.poll.round+1
 	*m = *next
 }
 

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/tollgate-relay/tollgate/internal/core/level"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -51,7 +52,19 @@ func (r *Roster) Refounded(change Change, by time.Time) (*Roster, error) {
 	return next, next.checkSurvivors(last.Members)
 }
 
-// checkSurvivors refuses to give away the seat of a voter that may have the last copy of a bid or a record.
+// SeatedAs fills in who votes in a roster from the one that a relay last saw take over, which may be nil.
+func (c Change) SeatedAs(r *Roster, agreed *membership.File) Change {
+	if len(c.Voting) == 0 && agreed != nil && agreed.Listing().Fingerprint == r.Fingerprint() {
+		for _, m := range r.Relays {
+			if agreed.Members.Votes(m.ID) {
+				c.Voting = append(c.Voting, m.Name)
+			}
+		}
+	}
+	return c
+}
+
+// checkSurvivors refuses to demote a voter that may have the last copy of a bid or a record.
 // A new network waits only for its voters, and takes what they have between them for all that there is.
 func (r *Roster) checkSurvivors(last *roster.Roster) error {
 	if last.KeepsACopy(func(id roster.RelayID) bool {
@@ -60,9 +73,8 @@ func (r *Roster) checkSurvivors(last *roster.Roster) error {
 		return nil
 	}
 	for _, m := range r.Relays {
-		takesSeat := func(other Member) bool { return other.Region == m.Region && other.Voter && !last.Votes(other.ID) }
-		if !m.Voter && last.Votes(m.ID) && slices.ContainsFunc(r.Relays, takesSeat) {
-			return fmt.Errorf("%s may have the last copies of bids and records: keep it as a voter, "+
+		if !m.Voter && last.Votes(m.ID) {
+			return fmt.Errorf("%s may have the last copies of bids and records: keep it as a voter, with one more if its region needs an odd number, "+
 				"and demote it once the new network has repaired them (if seats had moved, pass those who voted last to --voting)", m.Name)
 		}
 	}

@@ -203,3 +203,31 @@ func TestANewNetworkStartsAtTheNewestLevel(t *testing.T) {
 	earlier.FirstLevel = 0
 	require.NotEqual(t, r.Fingerprint(), earlier.Fingerprint(), "relays that differ on it must not take their rosters for one")
 }
+
+func TestANewFoundingDemotesNoVoterWithTheLastCopiesToKeepARegionOdd(t *testing.T) {
+	r := firstRoster(t)
+	for i, m := range []Member{memberIn("a", 7), memberIn("a", 8), memberIn("a", 9)} {
+		m.Name, m.Address, m.Voter = fmt.Sprint("a-", 2+i), fmt.Sprint("a:", 2+i), i < 2
+		r.put(m)
+	}
+	r = reread(t, r)
+	change := Change{Remove: []string{"a-1", "b-1", "c-1"}, Demote: []string{"a-3"}, Halves: halfOf(t, memberIn("e", 10))}
+	_, err := r.Refounded(change, time.Now())
+	require.ErrorContains(t, err, "a-3 may have the last copies")
+
+	change.Demote, change.Promote = nil, []string{"a-4"}
+	_, err = r.Refounded(change, time.Now())
+	require.NoError(t, err)
+}
+
+func TestANewFoundingGoesByTheSeatsThatTheRelayLastSaw(t *testing.T) {
+	r, standIn := firstRoster(t), memberIn("a", 9)
+	standIn.Name, standIn.Address, standIn.Voter = "a-2", "a:2", false
+	r.put(standIn)
+	r = reread(t, r)
+	agreed, err := r.WithVoting([]string{"a-2", "b-1", "c-1", "d-1"})
+	require.NoError(t, err)
+	change := Change{Remove: []string{"b-1", "c-1"}, Halves: halfOf(t, memberIn("e", 10))}
+	_, err = r.Refounded(change.SeatedAs(r, agreed), time.Now())
+	require.ErrorContains(t, err, "a-2 may have the last copies")
+}

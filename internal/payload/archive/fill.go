@@ -48,9 +48,9 @@ type Config struct {
 // before the slot is deleted, since repair may have added bids, or the archive may have been changed or emptied.
 type Filler struct {
 	config Config
-	// Retention would delete the slots below wanted, and may delete those below secured.
-	wanted, secured atomic.Uint64
-	problem         atomic.Pointer[string]
+	// own is checked for this relay's retention, and shown for other relays', which may come long before.
+	own, shown check
+	problem    atomic.Pointer[string]
 	// leastLag is the closest that this archive has been to the chain, in slots. One that is still gaining is not too slow.
 	leastLag atomic.Uint64
 	calls    chan struct{}
@@ -58,17 +58,30 @@ type Filler struct {
 	recognized bool
 }
 
+// check is a pass that makes sure of the slots before wanted, and has got as far as its cursor.
+type check struct {
+	*store.Cursor
+	wanted atomic.Uint64
+}
+
 // NewFiller returns one that is yet to be run.
 func NewFiller(config Config) *Filler {
 	f := &Filler{config: config, calls: make(chan struct{}, maxHung)}
+	f.own.Cursor, f.shown.Cursor = config.Store.NewCursor(), config.Store.NewCursor()
 	f.leastLag.Store(math.MaxInt64)
 	return f
 }
 
 // Secure asks for the slots before one to be archived, and returns how far that is known to be done. It never waits.
 func (f *Filler) Secure(before auction.Slot) auction.Slot {
-	f.wanted.Store(uint64(before))
-	return min(before, auction.Slot(f.secured.Load()))
+	f.own.wanted.Store(uint64(before))
+	return min(before, f.own.At())
+}
+
+// Show is Secure on behalf of another relay. It is for one caller at a time.
+func (f *Filler) Show(before auction.Slot) auction.Slot {
+	f.shown.wanted.Store(max(f.shown.wanted.Load(), uint64(min(before, f.config.Closed()))))
+	return min(before, max(f.own.At(), f.shown.At()))
 }
 
 // Status returns the first slot that has yet to be archived, and why the archive is failing, if it is.
@@ -82,7 +95,7 @@ func (f *Filler) Status() (next auction.Slot, problem string) {
 }
 
 func (f *Filler) next() auction.Slot {
-	return auction.Slot(max(f.config.Store.Bookmark(store.Archived), f.secured.Load()))
+	return max(auction.Slot(f.config.Store.Bookmark(store.Archived)), f.own.At())
 }
 
 func (f *Filler) settled() auction.Slot { return max(f.config.Closed(), settleSlots) - settleSlots }
@@ -98,9 +111,6 @@ func (f *Filler) Run(ctx context.Context) {
 		f.startOver()
 	}
 	for pause := time.Duration(0); wait.For(ctx, pause); {
-		if pause > 0 {
-			f.rewind()
-		}
 		switch worked, err := f.step(ctx); {
 		case ctx.Err() != nil:
 			return
@@ -128,9 +138,14 @@ func (f *Filler) step(ctx context.Context) (worked bool, err error) {
 		}
 		f.recognized = true
 	}
-	secured, worked, err := f.advance(ctx, auction.Slot(f.secured.Load()), auction.Slot(f.wanted.Load()))
-	if f.secured.Store(uint64(secured)); worked || err != nil {
-		return worked, err
+	for _, c := range []*check{&f.own, &f.shown} {
+		c.Advance(func(from auction.Slot) (next auction.Slot) {
+			next, worked, err = f.advance(ctx, max(from, f.own.At()), auction.Slot(c.wanted.Load()))
+			return next
+		})
+		if worked || err != nil {
+			return worked, err
+		}
 	}
 	settled := f.settled()
 	// A clock that ran ahead may have taken the bookmark with it.

@@ -45,17 +45,10 @@ func (f *Filler) recognize(ctx context.Context) error {
 	return errAnother
 }
 
-// rewind goes back for bids that repair has put in slots beyond the witness, which were empty when they were passed.
-func (f *Filler) rewind() {
-	disk := f.config.Store
-	if slot, found, _ := disk.NextSlot(auction.Slot(disk.Bookmark(store.WitnessSlot)) + 1); found { // the next step reports a failure
-		f.secured.Store(min(f.secured.Load(), uint64(slot)))
-	}
-}
-
 func (f *Filler) startOver() {
 	f.leastLag.Store(math.MaxInt64)
-	f.secured.Store(0)
+	f.own.Rewind(0)
+	f.shown.Rewind(0)
 	for _, bookmark := range []store.Bookmark{store.Archived, store.WitnessName, store.WitnessSlot} {
 		f.config.Store.SetBookmark(bookmark, 0)
 	}

@@ -1,8 +1,9 @@
 package repairer
 
 import (
+	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync/atomic"
@@ -15,10 +16,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/archive"
@@ -41,11 +42,14 @@ func (s *fullShelf) Put(ctx context.Context, name string, size int64, content io
 // retain has a relay archive and delete the slots before 50, until it is stopped.
 func (r *relay) retain(t *testing.T, shelf archive.Shelf) {
 	filler := archive.NewFiller(archive.Config{Shelf: shelf, Store: r.disk, Closed: lastClosed, Pace: pace.New(1e10, nil), Logger: slog.New(slog.DiscardHandler)})
+	r.apply(func(*repair.Machine, time.Duration) {
+		r.config.Archive, r.config.Level = filler, func() level.Level { return cmp.Or(r.cluster.level, level.Mended) }
+	})
 	ctx, cancel := context.WithCancel(t.Context())
 	go filler.Run(ctx)
 	go func() {
 		for range wait.Every(ctx, 250*time.Millisecond) {
-			assert.NoError(t, r.Expire(r.Archived(50, filler.Secure)))
+			assert.NoError(t, r.Expire(50))
 		}
 	}()
 	stop := r.stop
@@ -53,9 +57,21 @@ func (r *relay) retain(t *testing.T, shelf archive.Shelf) {
 	t.Cleanup(r.stop)
 }
 
+func atEachLevel(t *testing.T, test func(*testing.T, level.Level)) {
+	for _, at := range []level.Level{level.First, level.Mended} {
+		t.Run(fmt.Sprint("level ", at), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, at) }) })
+	}
+}
+
+// prompt is an archive that has everything.
+type prompt struct{}
+
+func (prompt) Secure(before auction.Slot) auction.Slot { return before }
+func (prompt) Show(before auction.Slot) auction.Slot   { return before }
+
 func TestWipesLoseNoBidThatWaitsForTheArchive(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, shelf := newCluster(t, 0), &fullShelf{Shelf: archive.Folder(t.TempDir())}
+	atEachLevel(t, func(t *testing.T, at level.Level) {
+		c, shelf := (&cluster{t: t, level: at}).fill(0), &fullShelf{Shelf: archive.Folder(t.TempDir())}
 		for slot := range auction.Slot(3) {
 			b := storetest.NewBuilder(1).Block(10 + slot)
 			c.blocks = append(c.blocks, b)
@@ -90,44 +106,54 @@ func TestWipesLoseNoBidThatWaitsForTheArchive(t *testing.T) {
 func TestAFollowerDisownsNoSlotThatItMayBeGivenToArchive(t *testing.T) {
 	members, err := roster.New([]roster.Member{{ID: 0}, {ID: 1, Voter: true}, {ID: 2, Region: 1, Voter: true}, {ID: 3, Region: 2, Voter: true}})
 	require.NoError(t, err)
-	synctest.Test(t, func(t *testing.T) {
+	atEachLevel(t, func(t *testing.T, at level.Level) {
 		follower := New(Config{Term: repair.Term{Roster: members}, Network: &relay{cluster: new(cluster)}, Store: storetest.Open(t, store.Options{}), Closed: lastClosed})
+		follower.config.Archive, follower.config.Level = prompt{}, func() level.Level { return at }
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		follower.Run(ctx)
 		require.True(t, follower.Progress().Whole)
-		require.Zero(t, follower.Archived(50, func(before auction.Slot) auction.Slot { return before }))
+		require.NoError(t, follower.Expire(50))
+		require.Zero(t, follower.config.Store.VouchesFrom())
 	})
 }
 
 // disownedBeside returns how far relay 2 disowns, while the others' bid of slot 10 waits for their archive.
-func disownedBeside(t *testing.T, own ...storetest.Block) (below auction.Slot) {
-	synctest.Test(t, func(t *testing.T) {
-		c, b := newCluster(t, 0), storetest.NewBuilder(1).Block(10)
-		for _, r := range c.relays[:2] {
-			require.NoError(t, r.disk.Put(b.Bid, b.Payload, noon))
-			r.retain(t, &fullShelf{Shelf: archive.Folder(t.TempDir())})
-		}
-		for _, b := range own {
-			require.NoError(t, c.relays[2].disk.Put(b.Bid, b.Payload, noon))
-		}
-		c.relays[2].retain(t, archive.Folder(t.TempDir()))
-		time.Sleep(10 * time.Second)
-		below = c.relays[2].disk.VouchesFrom()
-	})
-	return below
+func disownedBeside(t *testing.T, at level.Level, own ...storetest.Block) auction.Slot {
+	c, b := (&cluster{t: t, level: at}).fill(0), storetest.NewBuilder(1).Block(10)
+	for _, r := range c.relays[:2] {
+		require.NoError(t, r.disk.Put(b.Bid, b.Payload, noon))
+		r.retain(t, &fullShelf{Shelf: archive.Folder(t.TempDir())})
+	}
+	for _, b := range own {
+		require.NoError(t, c.relays[2].disk.Put(b.Bid, b.Payload, noon))
+	}
+	c.relays[2].retain(t, archive.Folder(t.TempDir()))
+	time.Sleep(10 * time.Second)
+	return c.relays[2].disk.VouchesFrom()
 }
 
 func TestAVoterWithNothingToArchiveDisownsNoSlotThatWaits(t *testing.T) {
-	require.Less(t, disownedBeside(t), auction.Slot(10))
+	atEachLevel(t, func(t *testing.T, at level.Level) { require.Less(t, disownedBeside(t, at), auction.Slot(10)) })
 }
 
 func TestAVoterWhoseUploadsAreAheadDisownsNoSlotThatWaits(t *testing.T) {
-	var breach error
-	if disownedBeside(t, storetest.NewBuilder(2).Block(30)) >= 10 {
-		breach = errors.New("it would take no copy of a bid that no archive has")
-	}
-	knownbug.Expect(t, "A14", breach)
+	synctest.Test(t, func(t *testing.T) {
+		require.EqualValues(t, 9, disownedBeside(t, level.Mended, storetest.NewBuilder(2).Block(30)))
+	})
+}
+
+func TestOneVotersArchiveFillsNoOtherDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2)
+		c.relays[0].retain(t, &fullShelf{Shelf: archive.Folder(t.TempDir())})
+		for _, r := range c.relays[1:] {
+			r.retain(t, archive.Folder(t.TempDir()))
+		}
+		time.Sleep(10 * time.Second)
+		require.Zero(t, c.relays[0].disk.KeepsFrom())
+		require.EqualValues(t, 50, c.relays[1].disk.KeepsFrom())
+	})
 }
 
 func TestAFullDiskDisownsNoMoreThanFreesIt(t *testing.T) {
@@ -135,5 +161,9 @@ func TestAFullDiskDisownsNoMoreThanFreesIt(t *testing.T) {
 	require.NoError(t, err)
 	defer disk.Close()
 	full := New(Config{Term: repair.Term{Roster: threeVoters(t)}, Network: &relay{cluster: new(cluster)}, Store: disk, Closed: lastClosed})
-	require.Zero(t, full.Archived(50, func(before auction.Slot) auction.Slot { return before }))
+	for _, at := range []level.Level{level.First, level.Mended} {
+		full.config.Archive, full.config.Level = prompt{}, func() level.Level { return at }
+		require.NoError(t, full.Expire(50))
+		require.Zero(t, disk.VouchesFrom())
+	}
 }

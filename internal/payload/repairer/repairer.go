@@ -13,6 +13,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
@@ -43,7 +44,10 @@ type Config struct {
 	UntilLull func() time.Duration
 	// Deleting, if set, is called before retention deletes the bids before a slot.
 	Deleting func(before auction.Slot)
-	Logger   *slog.Logger
+	// Archive is nil if there is none. If it is set, so is Level, which returns the one in force.
+	Archive Archive
+	Level   func() level.Level
+	Logger  *slog.Logger
 }
 
 // Repairer is safe for concurrent use.
@@ -64,6 +68,10 @@ type Repairer struct {
 	// recording keeps an older WholeFrom from being written over a newer one.
 	recording sync.Mutex
 	mark      uint64
+
+	// These are Expire's. Audits last left it nothing to wait for at keptUpAt.
+	reowning sync.Once
+	keptUpAt time.Time
 
 	mu       sync.Mutex
 	machine  *repair.Machine
@@ -87,6 +95,7 @@ func New(config Config) *Repairer {
 	r.mark = config.Store.Bookmark(store.CaughtUp)
 	r.machine = repair.New(time.Since(r.start), repair.Config{
 		Self: config.Self, Term: config.Term, Incarnation: rand.Uint64(), Closed: config.Closed(), WholeFrom: config.Store.WholeFrom(), Mark: r.mark,
+		Archived: r.answerPoll,
 	})
 	config.Network.Handle(transport.Repair, r.receive)
 	return r
@@ -163,61 +172,6 @@ func (r *Repairer) noteLosses(m *repair.Machine) {
 		m.Damaged(repair.Span{First: first, Last: last})
 	}
 	m.Expired(r.config.Store.VouchesFrom())
-}
-
-// Expire deletes the bids before a slot, but only as far as an audit has shown that the voters who
-// keep them longer can do without this copy. A disk that takes no more bids does not wait for that, and has then lost them.
-func (r *Repairer) Expire(before auction.Slot) error {
-	disk, audited := r.config.Store, before
-	disk.Disown(before)
-	r.step(func(m *repair.Machine, _ time.Duration) {
-		r.noteLosses(m)
-		audited = min(before, m.AuditedBelow())
-	})
-	if disk.Writable() || audited == before {
-		if r.config.Deleting != nil && audited > disk.KeepsFrom() {
-			r.config.Deleting(audited)
-		}
-		return disk.DeleteBefore(audited)
-	}
-	if refs, _, err := disk.Refs(audited, before-1, 1); err == nil && len(refs) == 0 {
-		return disk.DeleteBefore(before)
-	}
-	r.recording.Lock()
-	defer r.recording.Unlock()
-	r.step(func(m *repair.Machine, _ time.Duration) { m.Damaged(repair.Span{First: audited, Last: before - 1}) })
-	if r.config.Damaged != nil {
-		r.config.Damaged()
-	}
-	return disk.Abandon(before)
-}
-
-// Archived lowers the slot for Expire to what an archive has. Secure asks for the slots before one, and says how far that is done.
-//
-// A voter takes no copies of slots that have expired here, so its own lack of bids to archive must not be why they do:
-// it may yet be given some that no archive has.
-// A disk that takes no more bids does not wait for them, but goes no further than it must.
-func (r *Repairer) Archived(before auction.Slot, secure func(auction.Slot) auction.Slot) auction.Slot {
-	var votes, whole bool
-	r.step(func(m *repair.Machine, now time.Duration) {
-		r.noteLosses(m)
-		votes, whole = m.Votes(), m.Progress(now).Whole
-	})
-	disk := r.config.Store
-	full := !disk.Writable()
-	switch {
-	case !whole && !full:
-		return 0
-	case full || !votes: // it may get room, or a seat
-		refs, _, _ := disk.Refs(0, before, 1)
-		if len(refs) == 0 {
-			return 0
-		}
-		before = min(before, refs[0].Slot+1)
-	}
-	// Only a later upload shows that the archive worked when others had bids for it.
-	uploaded := auction.Slot(disk.Bookmark(store.WitnessSlot))
-	return min(max(secure(before+1), 1)-1, uploaded+1) // an inventory disowns one more slot than has expired
 }
 
 // Yield holds this relay's audits and copies back for a while. It is cheap, and never blocks for long.

@@ -26,6 +26,8 @@ const (
 	Missed Bookmark = 'm'
 	// MissedAt is one more than the slot of the refill or change of roster that Missed is known for.
 	MissedAt Bookmark = 'n'
+	// Lapsed is the slot before which too few voters have kept bids for repair to restore them.
+	Lapsed Bookmark = 'l'
 
 	expired Bookmark = 'e'
 )

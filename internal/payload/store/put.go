@@ -120,6 +120,7 @@ func (s *Store) commitWaiting() {
 
 // commit syncs the group's records, and only then enters them in the index. That needs no sync of its own.
 func (s *Store) commit(db *pebble.DB, to *log, group []*put) error {
+	defer s.cursors.rewind(group)
 	batch := db.NewBatch()
 	defer batch.Close()
 	for slot, puts := range s.unrecorded(db, group) {

@@ -89,6 +89,7 @@ type Store struct {
 	damage    damage
 	unchecked atomic.Bool
 	whole     wholeness
+	cursors   cursors
 
 	written, damaged wait.Signal
 	stop             context.CancelFunc
@@ -197,6 +198,12 @@ func (s *Store) Close() error {
 // Disown raises VouchesFrom ahead of a deletion. Like DeleteBefore, it is for one caller at a time.
 func (s *Store) Disown(before auction.Slot) {
 	s.vouchesFrom.Store(max(uint64(before), s.vouchesFrom.Load()))
+}
+
+// Reown undoes Disown, as a restart does, so that the slots that were deleted may be given bids again.
+func (s *Store) Reown() {
+	s.keepsFrom.Store(0)
+	s.vouchesFrom.Store(0)
 }
 
 // DeleteBefore deletes every bid of an earlier slot.

@@ -93,13 +93,28 @@ func (l *Ledger) gather(ctx context.Context, q Query) ([]Row, error) {
 
 // gatherAfter takes what the voters said in the round before, if there was one.
 func (l *Ledger) gatherAfter(ctx context.Context, q Query, earlier map[roster.RelayID]holding) ([]Row, error) {
+	rows, heard, err := l.ask(ctx, q, l.charge)
+	if err != nil {
+		return nil, err
+	}
+	rows = merge(q, rows)
+	if err := heard.checkExpiry(q, rows); err != nil {
+		return nil, err
+	} else if heard.mayHaveRaced(q, earlier) {
+		return l.gatherAfter(ctx, q, heard.heard)
+	}
+	return rows, nil
+}
+
+// ask returns every copy of a row that enough voters give, and what they said of themselves.
+func (l *Ledger) ask(ctx context.Context, q Query, charge func(bytes int)) ([]Row, *coverage, error) {
 	view, err := l.delivered.InForce()
 	if err != nil {
-		return nil, errIncomplete
+		return nil, nil, errIncomplete
 	}
 	own, ownErr := l.reply(ctx, q, view.Serial)
 	if errors.Is(ownErr, errTooBroad) {
-		return nil, errTooBroad
+		return nil, nil, errTooBroad
 	}
 	heard := newCoverage(view, q)
 	asked := request{Query: q, Have: digestOf(own.Rows), Serial: view.Serial}
@@ -107,7 +122,7 @@ func (l *Ledger) gatherAfter(ctx context.Context, q Query, earlier map[roster.Re
 		theirs, err := own, ownErr
 		if voter != l.config.Self {
 			theirs, err = queryCall.Call(ctx, l.config.Peers, voter, asked)
-			l.charge(len(theirs.Rows) * rowSize)
+			charge(len(theirs.Rows) * rowSize)
 		}
 		if heard.note(voter, theirs.Holding); theirs.Same {
 			theirs.Rows = own.Rows
@@ -115,7 +130,7 @@ func (l *Ledger) gatherAfter(ctx context.Context, q Query, earlier map[roster.Re
 		return answer{voter, theirs}, err
 	})
 	if err != nil {
-		return nil, errIncomplete
+		return nil, nil, errIncomplete
 	}
 	// Only the voters whose rows came in time can vouch for them.
 	var rows []Row
@@ -124,13 +139,7 @@ func (l *Ledger) gatherAfter(ctx context.Context, q Query, earlier map[roster.Re
 		rows = append(rows, a.Rows...)
 		counted.note(a.voter, a.Holding)
 	}
-	rows = merge(q, rows)
-	if err := counted.checkExpiry(q, rows); err != nil {
-		return nil, err
-	} else if counted.mayHaveRaced(q, earlier) {
-		return l.gatherAfter(ctx, q, counted.heard)
-	}
-	return rows, nil
+	return rows, counted, nil
 }
 
 func (l *Ledger) handleQuery(ctx context.Context, _ roster.RelayID, r request) (reply, error) {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
@@ -26,6 +27,9 @@ import (
 // lastRoom is the free space down to which delivered rows are written. They are few, and
 // cannot be had again, so they may use half of what the store leaves.
 const lastRoom = 256 << 20
+
+// lastTraceRoom is the same for received bids, so that those that fill a disk still leave traces.
+const lastTraceRoom = 384 << 20
 
 // Config is what a Ledger works with.
 type Config struct {
@@ -45,6 +49,8 @@ type Config struct {
 	// TraceSlots is how much longer than a bid its row is kept. If it is set, so is KeepFrom: the first slot whose bids are kept once a given one is on sale.
 	TraceSlots auction.Slot
 	KeepFrom   func(newest auction.Slot) auction.Slot
+	// Level, if set, returns the one in force.
+	Level func() level.Level
 	// AwaitLull returns once the network is not at the height of an auction, or ctx ends.
 	AwaitLull func(context.Context)
 	Logger    *slog.Logger
@@ -70,6 +76,10 @@ type Ledger struct {
 	indexing sync.Mutex
 	// reviewing is held for each change to the tenures.
 	reviewing sync.Mutex
+	// lapsing is held to raise that bookmark.
+	lapsing sync.Mutex
+	// mended is the footing on which no list was last found to need mending.
+	mended atomic.Pointer[footing]
 
 	// indexFrom is the slot from which the sweep of the store goes on downwards. Only Run uses it.
 	indexFrom auction.Slot

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -12,7 +11,7 @@ import (
 )
 
 // A disk that repair fills gets no bid that has expired. Its own settings cannot say which those are, since
-// retention may once have been shorter. So it asks the voters how far they have deleted.
+// retention may once have been shorter. So it asks the voters how far slots have lapsed.
 
 func (l *Ledger) missedBelow() auction.Slot {
 	return auction.Slot(l.config.Store.Bookmark(store.Missed))
@@ -53,14 +52,8 @@ func (l *Ledger) learnMissed(ctx context.Context, heard *deletions) {
 		*heard = deletions{filled, map[roster.RelayID]holding{l.config.Self: {Lost: l.isJustFilled()}}}
 	}
 	all := l.askDeletions(ctx, view.Roster.AllVoters(), view.Serial, heard.said)
-	for _, h := range heard.said {
-		// New disks would keep anything, but have only what an old one had kept.
-		keeps := func(id roster.RelayID) bool { return heard.said[id].Expiry.Below < h.Expiry.Below }
-		hasKept := func(id roster.RelayID) bool { return keeps(id) && !heard.said[id].Lost }
-		kept := view.Roster.IsQuorum(keeps) && slices.ContainsFunc(view.Roster.AllVoters(), hasKept)
-		if missed := min(h.Expiry.Below, filled); missed > l.missedBelow() && !kept {
-			disk.SetBookmark(store.Missed, uint64(missed))
-		}
+	if missed := min(l.noteLapsed(view.Roster, heard.said), filled); missed > l.missedBelow() {
+		disk.SetBookmark(store.Missed, uint64(missed))
 	}
 	if all {
 		disk.SetBookmark(store.MissedAt, uint64(filled)+1)

@@ -69,3 +69,34 @@ func TestOneVotersRetentionIsNotPassedOnToDisksThatHadThePast(t *testing.T) {
 	}
 	require.Equal(t, []int64{10}, n.find(Received, inSlot(950)))
 }
+
+// expireWithoutRelay2 has the other voters delete a bid, and look as their Run would.
+func expireWithoutRelay2(t *testing.T) aging {
+	n := aging{newNetwork(t), t, 0}
+	n.bid(950, 0, 10, 0, 1)
+	n.links.SetDown(true, 2)
+	for _, r := range n.relays[:2] {
+		require.NoError(t, r.config.Store.DeleteBefore(951))
+		r.learnLapsed(t.Context())
+	}
+	n.links.SetDown(false, 2)
+	return n
+}
+
+func TestAVoterThatWasAwayVouchesForNoSlotThatExpiredMeanwhile(t *testing.T) {
+	n := expireWithoutRelay2(t)
+	n.wipeInTurn(0)
+	n.requireRefused(auction.Expired, inSlot(950))
+}
+
+func TestARelayThatWasAwayFindsOutWhatHasLapsed(t *testing.T) {
+	n := expireWithoutRelay2(t)
+	for slot, want := range map[auction.Slot]bool{950: true, 951: false} {
+		lapsed, err := n.relays[2].HasLapsed(t.Context(), slot)
+		require.NoError(t, err)
+		require.Equal(t, want, lapsed)
+	}
+	n.links.SetDown(true, 0)
+	_, err := n.relays[2].HasLapsed(t.Context(), 951)
+	requireRefusal(t, err, auction.Unavailable)
+}

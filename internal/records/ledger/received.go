@@ -140,7 +140,7 @@ func (l *Ledger) addRows(refs []auction.Ref) error {
 			return err
 		}
 	}
-	if len(rows) > 0 && !l.config.Store.Writable() {
+	if len(rows) > 0 && !l.config.Store.Writable() && l.config.Store.Space().Free <= lastTraceRoom {
 		return kv.ErrUnwritable // what room is left is for the relay's votes
 	}
 	return l.table.change(Received, addRow, rows)

@@ -21,6 +21,8 @@ func (l *Ledger) Run(ctx context.Context) {
 	syncing.Go(func() { l.keepSaving(ctx) })
 	syncing.Go(func() { l.watchNotices(ctx) })
 	syncing.Go(func() { l.watchMissed(ctx) })
+	syncing.Go(func() { l.watchLapses(ctx) })
+	syncing.Go(func() { l.watchTraces(ctx) })
 	var tended auction.Slot
 	var compared uint64
 	for range wait.Every(ctx, closePoll) {

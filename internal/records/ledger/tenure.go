@@ -10,7 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// A received bid's row may outlive the bid. Nothing repairs it then, so each voter remembers the slots whose rows it can
+// A received bid's row may outlive the bid. No audit sees it then, so each voter remembers the slots whose rows it can
 // vouch for. A slot's bids were each on a quorum, so its rows are all found unless the voters that do not vouch are a quorum too.
 //
 // That holds of the quorum that first stored a bid, and of the one that had it as it expired. Repair may have moved
@@ -175,6 +175,10 @@ func (l *Ledger) reviewTenures(retired, listed auction.Slot) error {
 		}
 		if t.RowsFrom == nil || expired > t.Retired {
 			t.RowsFrom, t.Uncut = &expired, t.RowsFrom == nil && !refilling && wholeFrom+openSlots < l.firstSlot
+		}
+		if last := len(t.List) - 1; t.Growing && t.From != view.From && view.Previous != nil && !view.Skipped &&
+			slices.Equal(t.List[last].Voters, votersOf(view.Previous)) && t.List[last].End >= closed {
+			t.List[last].End = max(t.List[last].End, view.From) // its roster has slots to finish
 		}
 		if l.config.TraceSlots > 0 && !refilling && view.Roster.Votes(l.config.Self) && l.hasAllBids() {
 			voters, missed := votersOf(view.Roster), l.missedBelow()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
 
 // aging keeps bids for 100 slots.
@@ -190,7 +191,7 @@ func TestADiskVouchesUnderItsRelaysNewKey(t *testing.T) {
 	today, err := roster.New(seated(0, 3, 4))
 	require.NoError(t, err)
 	kept := func(owner roster.RelayID) holding {
-		return holding{Expiry: expiry{100, []tenure{tenure{0, 100, seated(0, 1, 2)}.inheritedFrom(owner)}}}
+		return holding{Expiry: expiry{Below: 100, Tenures: []tenure{tenure{0, 100, seated(0, 1, 2)}.inheritedFrom(owner)}}}
 	}
 	blank := holding{Expiry: expiry{Below: 100}}
 	judge := func(heard map[roster.RelayID]holding) error {
@@ -239,4 +240,15 @@ func TestShortTenuresDoNotCrowdOutALongOne(t *testing.T) {
 	}
 	require.Len(t, list, maxTenures)
 	require.True(t, list[0].has(500))
+}
+
+func TestATenureCoversItsRostersLastSlots(t *testing.T) {
+	n := newAging(t, 500)
+	n.bid(closedSlot+2, 0, 10, 0, 1)
+	for _, r := range n.relays {
+		r.config.Group.SetView(replicated.View{Roster: n.links.Roster, Serial: 1, From: closedSlot + 3, Previous: n.links.Roster})
+	}
+	n.reach(closedSlot + 1)
+	n.reach(1200)
+	require.Equal(t, []int64{10}, n.find(Received, inSlot(closedSlot+2)))
 }

@@ -1,0 +1,80 @@
+package repair
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// A relay takes no copies of a slot that has expired there. So with an archive, a slot may expire only once each
+// of its bids is in one, whoever holds it. A bid is on a quorum, less the disks that have lost some since. It is therefore
+// archived unless the voters that wait, are silent or have lost bids are a quorum too.
+//
+// Repair may move a bid to a voter that has just answered. So a disk counts as whole only if it was before the poll began.
+
+// poll asks every relay how far it has archived.
+type poll struct {
+	round   uint64
+	askedAt time.Duration
+	// answers are this round's, and earlier has the last of those before.
+	answers, earlier map[roster.RelayID]Polled
+	// cleared is the slot before which every bid has been shown to be archived.
+	cleared auction.Slot
+}
+
+// Cleared returns how far the slots before one may expire at a relay with an archive. If that is short of it, it polls for more.
+func (m *Machine) Cleared(now time.Duration, before auction.Slot) auction.Slot {
+	p := &m.poll
+	if p.cleared < before && (len(p.answers) == 0 || len(p.answers) == len(m.asked) || now >= p.askedAt+queryInterval) {
+		maps.Copy(p.earlier, p.answers)
+		clear(p.answers)
+		p.round, p.askedAt = p.round+1, now
+		for _, id := range m.asked {
+			m.send(now, id, Message{Poll: &Poll{Round: p.round, Before: before}})
+		}
+	}
+	return min(before, p.cleared)
+}
+
+func (m *Machine) answerPoll(now time.Duration, from roster.RelayID, question *Poll) {
+	below, doubtful := m.archived(question.Before)
+	answer := Polled{Round: question.Round, Below: below, WholeFrom: m.wholeFrom}
+	if doubtful {
+		answer.WholeFrom = Refilling
+	}
+	m.send(now, from, Message{Polled: &answer})
+}
+
+func (m *Machine) takePolled(from roster.RelayID, answer *Polled) {
+	p := &m.poll
+	if answer.Round != p.round {
+		return
+	}
+	p.answers[from] = *answer
+	for _, id := range m.asked {
+		if below := p.answers[id].Below; below > p.cleared && m.isArchived(below) {
+			p.cleared = below
+		}
+	}
+}
+
+func (m *Machine) isArchived(before auction.Slot) bool {
+	p := &m.poll
+	waits := func(id roster.RelayID) bool { return p.answers[id].Below < before }
+	awaited := func(id roster.RelayID) bool { return waits(id) && (id == m.self || !m.peers[id].waived) }
+	if m.past.Untraced {
+		return false
+	} else if !slices.ContainsFunc(m.asked, awaited) {
+		return true
+	}
+	// A follower does not know the former rosters.
+	return m.votes() && !slices.ContainsFunc(m.rosters(), func(r Former) bool {
+		return r.Roster.IsQuorum(func(id roster.RelayID) bool {
+			earlier, known := p.earlier[id]
+			return waits(id) || !known || earlier.WholeFrom != p.answers[id].WholeFrom || earlier.WholeFrom >= r.Until
+		})
+	})
+}

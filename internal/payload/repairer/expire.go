@@ -1,0 +1,102 @@
+package repairer
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
+	"github.com/tollgate-relay/tollgate/internal/payload/store"
+)
+
+// auditPatience is how long a full disk waits for audits that have been keeping up.
+const auditPatience = 5 * time.Second
+
+// Archive is asked for the disk's bids before a slot, and says how far it has them. Secure is for this relay, and Show for others.
+type Archive interface {
+	Secure(before auction.Slot) auction.Slot
+	Show(before auction.Slot) auction.Slot
+}
+
+// Expire deletes the bids before a slot, but only as far as an audit has shown that the voters who
+// keep them longer can do without this copy. A disk that takes no more bids does not wait long for that, and has then lost them.
+// With an archive, it goes no further than every relay's bids have been archived. It is for one caller at a time.
+func (r *Repairer) Expire(before auction.Slot) error {
+	if r.config.Archive != nil {
+		before = r.archived(before)
+	}
+	disk, audited := r.config.Store, before
+	disk.Disown(before)
+	r.step(func(m *repair.Machine, _ time.Duration) {
+		r.noteLosses(m)
+		audited = min(before, m.AuditedBelow())
+	})
+	if audited == before && before > 0 {
+		r.keptUpAt = time.Now()
+	}
+	if disk.Writable() || audited == before || time.Since(r.keptUpAt) < auditPatience {
+		return r.delete(audited)
+	}
+	if refs, _, err := disk.Refs(audited, before-1, 1); err == nil && len(refs) == 0 {
+		return r.delete(before)
+	}
+	r.recording.Lock()
+	defer r.recording.Unlock()
+	r.step(func(m *repair.Machine, _ time.Duration) { m.Damaged(repair.Span{First: audited, Last: before - 1}) })
+	if r.config.Damaged != nil {
+		r.config.Damaged()
+	}
+	return disk.Abandon(before)
+}
+
+func (r *Repairer) delete(before auction.Slot) error {
+	if r.config.Deleting != nil && before > r.config.Store.KeepsFrom() {
+		r.config.Deleting(before)
+	}
+	return r.config.Store.DeleteBefore(before)
+}
+
+func (r *Repairer) archived(before auction.Slot) auction.Slot {
+	end := r.config.Archive.Secure(before + 1) // an inventory disowns one more slot than has expired
+	if r.config.Level() < level.Mended {
+		return r.guessArchived(max(end, 1) - 1)
+	}
+	r.reowning.Do(r.config.Store.Reown) // a guess, or a start on a full disk, may have gone too far
+	r.step(func(m *repair.Machine, now time.Duration) {
+		r.noteLosses(m)
+		end = m.Cleared(now, end)
+	})
+	return max(end, 1) - 1
+}
+
+// answerPoll lets the bids of a relay with no archive wait until it gives them up, since it may be about to get one.
+func (r *Repairer) answerPoll(before auction.Slot) (below auction.Slot, doubtful bool) {
+	if below = min(before, r.config.Store.VouchesFrom()+1); r.config.Archive != nil {
+		below = r.config.Archive.Show(before)
+	}
+	return below, r.config.MayBePutBack != nil && r.config.MayBePutBack()
+}
+
+// guessArchived goes by this disk alone, since v0.6.0 answers no poll. Its lack of bids to archive
+// must not be why a slot expires. A disk that takes no more bids waits for no refill, but goes no further than it must.
+func (r *Repairer) guessArchived(before auction.Slot) auction.Slot {
+	var votes, whole bool
+	r.step(func(m *repair.Machine, now time.Duration) {
+		r.noteLosses(m)
+		votes, whole = m.Votes(), m.Progress(now).Whole
+	})
+	disk := r.config.Store
+	full := !disk.Writable()
+	switch {
+	case !whole && !full:
+		return 0
+	case full || !votes: // it may get room, or a seat
+		refs, _, _ := disk.Refs(0, before, 1)
+		if len(refs) == 0 {
+			return 0
+		}
+		before = min(before, refs[0].Slot+1)
+	}
+	// Only a later upload shows that the archive worked when others had bids for it.
+	return min(before, auction.Slot(disk.Bookmark(store.WitnessSlot))+1)
+}

@@ -1,0 +1,212 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Rows that have outlived their bids are mended once the loss of one more region's disks would end their list.
+// A voter with no tenure of such a slot then fetches the whole list, and so earns one.
+//
+// A share would not do. If rows moved, a voter that is restored from a backup would vouch without those that it had been given.
+
+const (
+	// sparePercent is the share of the disk that mending leaves for bids.
+	sparePercent = 5
+	// mendBytesPerSecond bounds what it draws from peers.
+	mendBytesPerSecond = 8 << 20
+)
+
+var (
+	errNoTenure = errors.New("this voter's bids have yet to be repaired")
+	errNoRoom   = errors.New("the disk is too full")
+)
+
+// footing names the tenure that goes on. Mending is for the slots before its first.
+type footing struct{ from, wholeFrom, first auction.Slot }
+
+func (t *tenures) footing() (f footing, growing bool) {
+	if !t.Growing {
+		return f, false
+	}
+	return footing{t.From, t.WholeFrom, t.List[len(t.List)-1].First}, true
+}
+
+// Pending is 1 until this voter knows that no list needs mending here, and otherwise 0.
+func (l *Ledger) Pending() int {
+	view, mended := l.delivered.View(), l.mended.Load()
+	if l.config.TraceSlots == 0 || !view.Roster.Votes(l.config.Self) || mended != nil && mended.from == view.From && mended.wholeFrom == l.config.Store.WholeFrom() {
+		return 0
+	}
+	return 1
+}
+
+// watchTraces looks once a slot, since another voter's loss may call for mending here.
+func (l *Ledger) watchTraces(ctx context.Context) {
+	var looked auction.Slot
+	for range wait.Every(ctx, closePoll) {
+		if closed := l.config.Closed(); closed != looked || l.Pending() > 0 {
+			if err := l.mend(ctx); errors.Is(err, errNoRoom) && closed != looked {
+				l.config.Logger.Warn("cannot restore old traces", "error", err)
+			}
+			looked = closed
+		}
+	}
+}
+
+func (l *Ledger) mend(ctx context.Context) error {
+	members := l.delivered.View().Roster
+	if l.config.TraceSlots == 0 || !members.Votes(l.config.Self) {
+		return nil
+	}
+	l.Retire(max(l.missedBelow(), 1)) // a tenure counts only for retired slots
+	own, _, err := l.readTenures()
+	on, growing := own.footing()
+	if err != nil || !growing || on.from != l.delivered.View().From {
+		return errors.Join(err, errNoTenure)
+	}
+	past := tenure{max(l.config.Store.ExpiredBelow(), l.config.TraceSlots) - l.config.TraceSlots, on.first, votersOf(members)}
+	frail, err := l.findFrail(ctx, past, own)
+	for _, slots := range slices.Backward(frail) {
+		l.mended.Store(nil)
+		err = errors.Join(err, l.fetchLists(ctx, slots, own))
+	}
+	if err == nil {
+		l.mended.Store(&on)
+	}
+	return err
+}
+
+// askOthers is ask, with this voter's word as it will stand once the slots before its present tenure have expired.
+func (l *Ledger) askOthers(ctx context.Context, q Query, own tenures) ([]Row, *coverage, error) {
+	l.config.AwaitLull(ctx)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	rows, heard, err := l.ask(ctx, q, func(int) {})
+	if on, _ := own.footing(); err == nil {
+		heard.note(l.config.Self, holding{Expiry: expiry{Below: on.first, Tenures: slices.Concat(own.List, own.Firsthand)}})
+	}
+	return rows, heard, err
+}
+
+// findFrail returns the parts of a tenure that this voter should earn, oldest first.
+func (l *Ledger) findFrail(ctx context.Context, past tenure, own tenures) (frail []tenure, _ error) {
+	if past.First >= past.End {
+		return nil, nil
+	}
+	_, heard, err := l.askOthers(ctx, Query{Kind: Received, Oldest: past.First, Newest: past.End - 1}, own)
+	if err != nil {
+		return nil, err
+	}
+	for _, part := range heard.split(past) {
+		if !heard.claims(part.First, past.Voters)(l.config.Self) && heard.isFrail(part.First) {
+			frail = joined(frail, part)
+		}
+	}
+	return frail, nil
+}
+
+// fetchLists works down from a tenure's last slot, and claims each once it has all of its rows.
+func (l *Ledger) fetchLists(ctx context.Context, left tenure, own tenures) error {
+	q := All(Received)
+	for q.Oldest = left.First; left.First < left.End; {
+		q.Newest = left.End - 1
+		copies, heard, err := l.askOthers(ctx, q, own)
+		if err != nil {
+			return err
+		}
+		rows, read, done := merge(q, copies), left, left
+		if len(rows) >= q.Limit {
+			q.After = &rows[len(rows)-1]
+			read.First, done.First = q.After.Key.Slot, q.After.Key.Slot+1
+		}
+		for _, part := range heard.split(read) {
+			if err := heard.judge(part.First, heard.rosters()); err != nil {
+				return err
+			}
+		}
+		if err := l.keepLists(rows, done, own); err != nil {
+			return err
+		}
+		left.End = done.First
+		wait.For(ctx, time.Duration(len(copies))*rowSize*time.Second/mendBytesPerSecond)
+	}
+	return nil
+}
+
+func (l *Ledger) keepLists(rows []Row, done tenure, own tenures) (err error) {
+	if space := l.config.Store.Space(); len(rows) > 0 && (!l.config.Store.Writable() || space.Free < space.Total/100*sparePercent) {
+		return errNoRoom
+	} else if err := l.table.change(Received, addRow, rows); err != nil || done.First == done.End {
+		return err
+	}
+	began, _ := own.footing()
+	unsaved := l.changeTenures(func(t *tenures) {
+		if on, growing := t.footing(); !growing || on != began {
+			err = errNoTenure // the earlier pages may have been lost
+			return
+		}
+		last := len(t.List) - 1
+		t.List = append(joined(slices.Clone(t.List[:last]), done), t.List[last])
+	})
+	return errors.Join(err, unsaved)
+}
+
+// joined adds a tenure to a list, as part of one that it touches if it can.
+func joined(list []tenure, next tenure) []tenure {
+	for i, t := range list {
+		if next.First <= t.End && t.First <= next.End && slices.Equal(t.Voters, next.Voters) {
+			list[i].First, list[i].End = min(t.First, next.First), max(t.End, next.End)
+			return list
+		}
+	}
+	return appended(list, next)
+}
+
+// split cuts a tenure wherever some voter's word changes.
+func (c *coverage) split(whole tenure) (parts []tenure) {
+	cuts := []auction.Slot{whole.End}
+	for _, h := range c.heard {
+		cuts = append(cuts, h.Expiry.Below)
+		for _, t := range h.Expiry.Tenures {
+			cuts = append(cuts, t.First, t.End)
+		}
+	}
+	slices.Sort(cuts)
+	for _, cut := range cuts {
+		if whole.First < cut && cut <= whole.End {
+			parts, whole.First = append(parts, tenure{whole.First, cut, whole.Voters}), cut
+		}
+	}
+	return parts
+}
+
+// isFrail reports whether a slot's list is whole, but would not be if some region's voters were wiped.
+func (c *coverage) isFrail(slot auction.Slot) bool {
+	if c.judge(slot, c.rosters()) != nil {
+		return false
+	}
+	for _, members := range c.rosters() {
+		for region := range members.Regions() {
+			if errors.Is(c.without(members.Voters(region)).judge(slot, c.rosters()), errExpired) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (c *coverage) without(wiped []roster.RelayID) *coverage {
+	rest := &coverage{previous: c.previous, newest: c.newest, heard: maps.Clone(c.heard)}
+	for _, id := range wiped {
+		rest.heard[id] = holding{Expiry: expiry{Below: lastSlot}}
+	}
+	return rest
+}

@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+func (n aging) wipeAndMend(id roster.RelayID) {
+	n.wipeInTurn(id)
+	n.reach(1061)
+	require.Positive(n, n.relays[id].Pending())
+	require.NoError(n, n.relays[id].mend(n.Context()))
+	require.Zero(n, n.relays[id].Pending())
+}
+
+func TestTracesOutliveWipesInTurn(t *testing.T) {
+	n := newAging(t, 500)
+	n.reach(1051)
+	for id := range roster.RelayID(3) {
+		n.wipeAndMend(id)
+	}
+	n.links.SetDown(true, 0)
+	require.Equal(t, []int64{30, 20, 10}, n.find(Received, inSlot(950)))
+}
+
+func TestListsOfSeveralPagesAreMendedWhole(t *testing.T) {
+	n, rows := newAging(t, 500), make([]Row, 1700)
+	for i := range rows {
+		rows[i] = Row{ID: auction.Hash(auction.Wei(uint64(i))), Key: auction.Key{Slot: auction.Slot(940 + i/700)}}
+	}
+	require.NoError(t, n.relays[1].table.change(Received, addRow, rows[:900]))
+	require.NoError(t, n.relays[2].table.change(Received, addRow, rows[900:]))
+	n.reach(1051)
+	n.wipeAndMend(0)
+	held, err := n.relays[0].table.find(Query{Kind: Received, Newest: 949, Limit: maxScan})
+	require.NoError(t, err)
+	require.Len(t, held, len(rows))
+}
+
+func TestPartOfAListEarnsNoTenure(t *testing.T) {
+	n := newAging(t, 500)
+	n.reach(1051)
+	n.wipeInTurn(0)
+	n.wipeAndMend(1)
+	require.NoError(t, n.relays[0].mend(t.Context()))
+	n.requireRefused(auction.Expired, inSlot(950))
+}
