@@ -64,7 +64,8 @@ func (r *Relay) openReporting() (err error) {
 	r.rollCall = monitor.NewRollCall(r.calls, self, relays)
 	r.stories = slots.NewTeller(r.slots, r.ledger, r.calls, self, relays, r.builderName)
 	r.monitor = monitor.New(monitor.Config{
-		Status: r.status, Recorder: r.slots, Teller: r.stories, RollCall: r.rollCall, Disk: &r.diskTimer, Metrics: r.metrics, BuilderName: r.builderName, Logger: r.log,
+		Status: r.status, Recorder: r.slots, Teller: r.stories, PayloadIn: r.beacon.PayloadIn,
+		RollCall: r.rollCall, Disk: &r.diskTimer, Metrics: r.metrics, BuilderName: r.builderName, Logger: r.log,
 	})
 	r.coop = survey.New(r.calls, self, "status/1/brief", func(context.Context, struct{}) status.Brief { return r.status().Brief() })
 	r.page = live.New(live.Config{

@@ -52,6 +52,23 @@ func (c *Client) RootBefore(ctx context.Context, slot auction.Slot) (auction.Has
 	})
 }
 
+// PayloadIn returns the execution block that the chain has for the present slot, or zero if the head is older.
+func (c *Client) PayloadIn(ctx context.Context, slot auction.Slot) (auction.Hash, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return firstAnswer(ctx, c, func(n *node, ctx context.Context) (auction.Hash, error) {
+		if head, err := n.header(ctx, "head"); err != nil || head.slot < slot {
+			return auction.Hash{}, err
+		}
+		h, err := n.header(ctx, fmt.Sprint(slot))
+		if err != nil {
+			return auction.Hash{}, err
+		}
+		payload, err := n.executionBlock(ctx, h.root, c.network.InGloas(slot))
+		return auction.Hash(payload.Hash), err
+	})
+}
+
 // noteNamed tells the feeds whether an auction's root holds its parent hash.
 func (c *Client) noteNamed(key auction.Key, root auction.Hash, rightly bool) {
 	defer c.changed.Raise()

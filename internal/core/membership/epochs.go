@@ -138,7 +138,10 @@ type Epochs struct {
 	// informants has a peer that has just spoken under a roster not in hand, if any has.
 	informants []roster.RelayID
 	lineages   map[roster.RelayID]lineage
-	// suspects are to be asked next, as a peer that is astray takes them for its voters.
+	// idle peers have said, soon after startedAt, that they cannot vote or have a later roster.
+	idle      map[roster.RelayID]bool
+	startedAt time.Duration
+	// suspects are to be asked next, as their chains decide whether a peer's is believed.
 	suspects []roster.RelayID
 	// stranger is a roster that a peer holds in place of one of these, as of strangerAt.
 	stranger   roster.Fingerprint
@@ -162,6 +165,7 @@ func New(config Config, now node.Time) (*Epochs, error) {
 		random:      rand.New(rand.NewPCG(config.Node.Seed, uint64(config.Node.Self))), //nolint:gosec // must replay from a seed
 		nextInquiry: now.Mono, answeredAt: now.Mono, retrySave: now.Mono, founded: len(config.Saved) > 0,
 		roll: seats.New(config.Node.Self, now.Mono), wholeSince: now.Mono, lineages: map[roster.RelayID]lineage{},
+		idle: map[roster.RelayID]bool{}, startedAt: now.Mono,
 	}
 	l.config.Offers, l.levelOnDisk, l.risen = cmp.Or(config.Offers, level.Supported()), LevelOn(config.Saved), level.First
 	l.config.Node.Marks = recovery.NewMarks()

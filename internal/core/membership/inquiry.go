@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership/seats"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -81,12 +82,13 @@ func (l *Epochs) onWhichRoster(from roster.RelayID, inquiry *message.WhichRoster
 	if inquiry.Start != l.chain.start() || slices.ContainsFunc(held, func(e message.Epoch) bool { return !slices.Contains(inquiry.Known, e) }) {
 		answer = &message.InForce{Chain: writeLinks(l.chain.links), Partial: l.chain.partial, Held: held}
 	}
+	answer.CannotVote = l.LacksWitness() && l.latest().Level >= level.Mended
 	l.send([]roster.RelayID{from}, answer)
 }
 
 // onInForce takes a peer's word for the chain.
 func (l *Epochs) onInForce(from roster.RelayID, answer *message.InForce) {
-	l.answeredAt = l.now.Mono
+	l.answeredAt, l.idle[from] = l.now.Mono, answer.CannotVote
 	if len(answer.Chain) == 0 {
 		l.lineages[from] = kindred
 	}
@@ -99,7 +101,7 @@ func (l *Epochs) onInForce(from roster.RelayID, answer *message.InForce) {
 		l.stranger, l.strangerAt = rival, l.now.Mono
 		return
 	}
-	if !l.believes(from, told, answer.Held) {
+	if !l.believes(from, told, answer) {
 		return
 	}
 	merged := l.chain.merged(told)

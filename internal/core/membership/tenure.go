@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
@@ -20,6 +21,9 @@ import (
 // tenureLag allows for voters that are behind this relay's feed as they pick a successor's first slot.
 const tenureLag = 2
 
+// tenurePatience is time enough after a start to hear a quorum, and so to learn its roster's tenure.
+const tenurePatience = 2 * time.Second
+
 // lineage is what a peer's chain has shown of it in this run.
 type lineage uint8
 
@@ -27,6 +31,8 @@ const (
 	unasked lineage = iota
 	kindred
 	astray
+	// defiant is astray, and able to vote under its own roster.
+	defiant
 )
 
 // extendTenure notes the slots that no successor can have, as a quorum had accepted none a moment ago.
@@ -50,7 +56,7 @@ func (l *Epochs) cutsShort(file *File, from auction.Slot) bool {
 // waits for the peer's chain, or it could help that peer to serve the predecessor's slots.
 func (l *Epochs) hears(t *epoch, peer roster.RelayID, m message.Message) bool {
 	if chosen := chosenIn(m); chosen.To != 0 && t.endsTooSoon(chosen.From) {
-		l.lineages[peer] = astray
+		l.lineages[peer] = max(l.lineages[peer], astray)
 	}
 	known := l.lineages[peer]
 	return peer == l.config.Node.Self || known == kindred || known == unasked && !l.vets(t)
@@ -89,7 +95,7 @@ func (l *Epochs) unheard() []roster.RelayID {
 }
 
 func (l *Epochs) strays() []roster.RelayID {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.lineages)), func(id roster.RelayID) bool { return l.lineages[id] != astray })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.lineages)), func(id roster.RelayID) bool { return l.lineages[id] < astray })
 }
 
 // noteKnown spares a peer the question, if its own shows that it holds only this relay's rosters.
@@ -100,7 +106,8 @@ func (l *Epochs) noteKnown(peer roster.RelayID, known []message.Epoch) {
 }
 
 // believes judges a peer by its chain, and reports whether to take that in.
-func (l *Epochs) believes(peer roster.RelayID, told chain, held []message.Epoch) bool {
+func (l *Epochs) believes(peer roster.RelayID, told chain, answer *message.InForce) bool {
+	held := answer.Held
 	if !slices.ContainsFunc(held, func(e message.Epoch) bool {
 		at := told.index(e.Roster)
 		return at >= 0 && l.cutsShort(told.links[at].File, e.From)
@@ -108,17 +115,34 @@ func (l *Epochs) believes(peer roster.RelayID, told chain, held []message.Epoch)
 		// Once the change has been made again, such a peer is wrong only about the past.
 		l.lineages[peer] = kindred
 		t := l.list[0]
-		return !slices.ContainsFunc(held, func(e message.Epoch) bool {
+		return !l.mayYetHearOtherwise(peer, told) && !slices.ContainsFunc(held, func(e message.Epoch) bool {
 			return e.Roster == t.Fingerprint && e.From < min(t.From, t.tenure.Earlier+1)
 		})
 	}
-	l.lineages[peer] = astray
+	if l.lineages[peer] = defiant; answer.CannotVote {
+		l.lineages[peer] = astray
+	}
 	theirs := told.head().Members
-	if !theirs.IsQuorum(func(id roster.RelayID) bool { return l.lineages[id] == astray || !l.canAsk(id) }) {
+	if !theirs.IsQuorum(func(id roster.RelayID) bool { return l.lineages[id] == defiant || !l.canAsk(id) }) {
 		l.suspects = theirs.AllVoters()
 		return false
 	}
 	l.giveWay()
+	return true
+}
+
+// mayYetHearOtherwise reports whether a relay that has just started should wait before it believes that its
+// file was replaced, since the voters that have not said so could still be serving under it.
+func (l *Epochs) mayYetHearOtherwise(peer roster.RelayID, told chain) bool {
+	t := l.latest()
+	if t == nil || t.node == nil || told.head().Version <= t.Version || l.now.Mono >= l.startedAt+tenurePatience {
+		return false
+	}
+	l.idle[peer] = true
+	if !t.Members.IsQuorum(func(id roster.RelayID) bool { return id != l.config.Node.Self && !l.idle[id] }) {
+		return false
+	}
+	l.suspects = append(slices.Clone(t.Members.AllVoters()), peer)
 	return true
 }
 

@@ -26,6 +26,9 @@ const (
 	restBytes = 1 << 20
 )
 
+// CommandsPerSecond is how many decisions all relays together may make. Gossip carries that many and keeps everyone fresh.
+const CommandsPerSecond = 4000
+
 // Notice is never modified once it has been posted.
 type Notice struct {
 	// Slot is the one whose terms the record has. It is zero for a decision about a builder, which lasts.

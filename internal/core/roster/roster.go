@@ -90,6 +90,9 @@ func (r *Roster) RegionOf(id RelayID) Region {
 	return r.regions[id]
 }
 
+// Size counts the voters and followers.
+func (r *Roster) Size() int { return len(r.members) }
+
 // Regions returns the number of regions.
 func (r *Roster) Regions() Region { return Region(len(r.voters)) }
 

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -69,17 +67,38 @@ func TestAFolderKeptThroughARollbackBringsNoHandoverBack(t *testing.T) {
 	require.Empty(t, w.progress(2).Note)
 }
 
-func TestAKeptFolderAndAWipedVoterBringNoHandoverBack(t *testing.T) {
+// keptFolderCoop has gone back on a change, and ignores relay 1, which has not.
+func keptFolderCoop(t *testing.T) *world {
+	t.Helper()
 	w := smallCoop(t, 1)
 	w.goBackOn(w.successor(1, 2, 4), 1)
 	w.heal(only(w.relays[1]))
 	w.passSlots(2)
 	require.EqualValues(t, 1, w.progress(4).Version)
+	return w
+}
+
+func (w *world) demandFirstRoster(at ...roster.RelayID) {
+	for _, id := range at {
+		if w.progress(id).Version > 1 {
+			w.violate(OneRoster, "the abandoned roster has taken over at relay %d", id)
+		}
+	}
+}
+
+func TestAKeptFolderAndAWipedVoterBringNoHandoverBack(t *testing.T) {
+	w := keptFolderCoop(t)
 	w.rebuild(w.relays[2], ms)
 	w.passSlots(4)
-	var breach error
-	if w.progress(4).Version > 1 {
-		breach = errors.New("the abandoned roster has taken over")
-	}
-	knownbug.Expect(t, "K22", breach)
+	w.demandFirstRoster(0, 2, 4)
+}
+
+func TestNobodyFollowsAWipedVoterThatHeardOnlyAKeptFolder(t *testing.T) {
+	w := keptFolderCoop(t)
+	w.partition(only(w.relays[1], w.relays[2]), 3*w.slotDuration)
+	w.rebuild(w.relays[2], ms)
+	w.passSlots(7)
+	require.EqualValues(t, 2, w.progress(2).Version)
+	w.demandFirstRoster(0, 4)
+	require.Contains(t, w.progress(4).Note, "ignores relay 1, relay 2")
 }

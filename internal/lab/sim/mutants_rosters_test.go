@@ -14,6 +14,14 @@ var rostersMutants = []mutant{
 		" && !l.vets(t)", "",
 	},
 	{
+		"a relay that starts hears its quorum first", OneRoster, "membership/tenure.go",
+		"!l.mayYetHearOtherwise(peer, told) && ", "",
+	},
+	{
+		"only peers that can vote are followed", OneRoster, "membership/tenure.go",
+		"; answer.CannotVote {", "; false {",
+	},
+	{
 		"only a command approves a file", OneRoster, "membership/change.go",
 		" || !l.approves(c.File)", "",
 	},

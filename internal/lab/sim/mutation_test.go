@@ -21,6 +21,8 @@ import (
 // stories names the test that catches a rule's mutant, where random seeds seldom do.
 var stories = map[string]string{
 	"a roster keeps the slots that it has served":          "TestAFolderKeptThroughARollbackBringsNoHandoverBack",
+	"a relay that starts hears its quorum first":           "TestAKeptFolderAndAWipedVoterBringNoHandoverBack",
+	"only peers that can vote are followed":                "TestNobodyFollowsAWipedVoterThatHeardOnlyAKeptFolder",
 	"a successor waits for a peer's chain":                 "TestAFolderKeptThroughARollbackBringsNoHandoverBack",
 	"a parent that may be abandoned is not served":         "TestAWrongNodeThatIsFirstToSeeAReorgServesNothing",
 	"a restart takes no announcement back":                 "TestRestartsLeaveAWrongNodeInTheMinority",

@@ -2,14 +2,15 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/notices"
 )
 
 // pester asks a group for a header every few milliseconds, and counts the refusals.
@@ -74,11 +75,16 @@ func TestAVoterThatHasLostItsTableIsNoProofOfTheBans(t *testing.T) {
 }
 
 // askAmidNotices has every relay asked for the winners of many dates, while bids rise and nothing fails. It returns the first refusal.
-func (s story) askAmidNotices(count int) (refusal error) {
+func (s story) askAmidNotices(count, perSecond int) (refusal error) {
 	key := s.open(1)
 	s.runFor(settleTime + time.Second)
-	s.writeNotices(0, count, in(usEast, euNorth, tokyo))
-	for i := range uint64(30) {
+	for i := uint64(0); i < 30 || count > 0; i++ {
+		written := min(count, perSecond/50)
+		s.writeNotices(0, written, in(usEast, euNorth, tokyo))
+		if count -= written; i >= 30 && i%10 != 0 { // each answer is checked against every notice
+			s.runFor(20 * ms)
+			continue
+		}
 		s.offer(s.newBid(key, 1+i, 1), s.follower(usEast))
 		s.poll(everyone, key, func(r *relay, a host.Answer) {
 			if a.Refusal != nil && refusal == nil {
@@ -94,23 +100,11 @@ func (s story) askAmidNotices(count int) (refusal error) {
 func TestABurstOfNoticesStopsNoSale(t *testing.T) {
 	for _, count := range []int{300, 1000, 3000, 8000} {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
-			tellInSlotsOf(t, 6*time.Second, func(s story) { require.NoError(t, s.askAmidNotices(count)) })
+			tellInSlotsOf(t, 6*time.Second, func(s story) { require.NoError(t, s.askAmidNotices(count, math.MaxInt)) })
 		})
 	}
 }
 
 func TestNoBurstOfNoticesIsLargeEnoughToStopASale(t *testing.T) {
-	sideBySide(t)
-	sh := shape{slotDuration: 6 * time.Second, linkPercent: 100}
-	for site := range kestrelRoundTrips {
-		sh.regions = append(sh.regions, region{site: site, voters: 1, followers: 1})
-	}
-	s := story{newWorld(sh, newDice(0), Trace{}), t}
-	s.startAll()
-	s.runUntil(0)
-	breach := s.askAmidNotices(60_000)
-	for _, v := range s.violations {
-		require.Equal(t, Available, v.Property)
-	}
-	knownbug.Expect(t, "N20", breach)
+	tellInSlotsOf(t, 24*time.Second, func(s story) { require.NoError(t, s.askAmidNotices(60_000, notices.CommandsPerSecond)) })
 }

@@ -30,6 +30,7 @@ type Config struct {
 	Status      func() status.Status
 	Recorder    *slots.Recorder
 	Teller      *slots.Teller
+	PayloadIn   func(context.Context, auction.Slot) (auction.Hash, error)
 	RollCall    *RollCall
 	Disk        *DiskTimer
 	Metrics     *metrics.Metrics
@@ -93,6 +94,7 @@ func (m *Monitor) Run(ctx context.Context) {
 			}
 			m.closeSlot(closed, &before, &now)
 			go m.reviewBeaconNodes(ctx, closed)
+			go c.Teller.AskChain(ctx, closed, c.PayloadIn)
 			// Only the next slot's parent shows what became of a slot.
 			go m.reviewAll(ctx, now.Name, logged, closed)
 			logged, before = closed, now

@@ -1,11 +1,13 @@
 package slots
 
 import (
+	"context"
 	"errors"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
@@ -45,6 +47,32 @@ func (s *Story) soldElsewhere() bool {
 func (s *Story) unimported() bool {
 	_, builtOn := first(s.leaders(), func(l Leader) bool { return s.builtOn(l.Block) })
 	return s.sale == nil && !builtOn && slices.ContainsFunc(s.Witnesses, func(w Witness) bool { return w.Unimported })
+}
+
+// AskChain waits until a slot has nearly ended. If the next one does not build on its sale, it then notes which block the chain has.
+func (t *Teller) AskChain(ctx context.Context, slot auction.Slot, payloadIn func(context.Context, auction.Slot) (auction.Hash, error)) {
+	r := t.recorder
+	if !wait.For(ctx, r.network.SlotStart(slot+1).Sub(r.now())-r.network.SlotDuration/12) {
+		return
+	}
+	story := r.ownStory(slot, t.sale(slot), "")
+	if story.Outcome != Delivered || story.Winner != nil && story.builtOn(story.Winner.Block) {
+		return
+	}
+	if payload, err := payloadIn(ctx, slot); err == nil {
+		r.update(slot, func(record *Record, _ status.Millis) { record.Ended = new(common.Hash(payload)) })
+	}
+}
+
+// passedOver reports whether nodes went on to the next slot without a block, and none had it. The parent that they chose may be no witness's.
+func (s *Story) passedOver(block common.Hash) (passed bool) {
+	for _, w := range s.Witnesses {
+		if w.Ended != nil && *w.Ended == block {
+			return false
+		}
+		passed = passed || w.Ended != nil && slices.ContainsFunc(w.NextParents, func(p Parent) bool { return p.Announced != nil })
+	}
+	return passed && !s.builtOn(block)
 }
 
 // isHearsay reports whether the next slot has no parent, or one of which no witness's own nodes have spoken. They may have stalled before a reorg.

@@ -1,12 +1,11 @@
 package slots
 
 import (
-	"fmt"
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/records/ledger"
@@ -62,12 +61,19 @@ func TestARelayWhoseNodesHaveStalledDoesNotCallABlockDelivered(t *testing.T) {
 }
 
 func TestABlockIsMissedIfTheNextSlotBuildsOnALateOneThatWasNeverAParent(t *testing.T) {
-	r := newRelay()
-	r.Published(ours, 0, auction.Relayed, "")
-	r.nextBuildsOn(auction.Hash{0x1a, 0x7e})
-	var breach error
-	if outcome := tell(t, r).Outcome; outcome != Missed {
-		breach = fmt.Errorf("the slot is called %s", outcome)
+	late := auction.Hash{0x1a, 0x7e}
+	for name, ended := range map[string]auction.Hash{"of an earlier slot": {}, "that its proposer also signed": late} {
+		r, row := newRelay(), ledger.Row{Key: key, Rank: ours.Rank}
+		r.Published(ours, 0, auction.Relayed, "")
+		r.nextBuildsOn(late)
+		r.Observe(auction.FeedView{Openings: []auction.Opening{{Key: auction.Key{Slot: slot + 1, Parent: late}}}})
+		r.now = network.SlotStart(slot + 1)
+		teller := Teller{recorder: r.Recorder, delivered: func(auction.Slot) (ledger.Row, bool) { return row, true }}
+		teller.AskChain(t.Context(), slot, func(context.Context, auction.Slot) (auction.Hash, error) { return ended, nil })
+		require.Equal(t, Missed, tell(t, r).Outcome, name)
+		require.Equal(t, Missed, r.OutcomeOf(row), name)
+
+		r.nextBuildsOn(ours.Rank.BlockHash)
+		require.Equal(t, Delivered, tell(t, r).Outcome, "the chain came back to it")
 	}
-	knownbug.Expect(t, "X10", breach)
 }

@@ -23,6 +23,8 @@ type Record struct {
 	Parents []Parent `json:"parents,omitempty"`
 	// NextParents are what the next slot's auctions built on, which shows what became of this one.
 	NextParents []Parent `json:"next_parents,omitempty"`
+	// Ended is the execution block that the relay's nodes had for the slot as it ended, or zero for none. It is asked only if those leave a sale in doubt.
+	Ended *common.Hash `json:"ended_on,omitempty"`
 	// Leaders are the last bids to become the one served, oldest first.
 	Leaders []Leader `json:"leaders,omitempty"`
 	// Offered and Saved count the bids that came in at this relay. Entries are the best of those that it took up.

@@ -174,7 +174,7 @@ func (s *Story) orphaned(block common.Hash) bool {
 	without := s.wentOnWithout(block)
 	s.lead, s.disputed = max(left, without)-kept, kept > 0 && left+without > 0 || without > 0 && s.builtOn(block)
 	// One relay's nodes may just be slow.
-	return s.skipped() || isAbandoned(next, block) || without > max(kept, 1)
+	return s.skipped() || s.passedOver(block) || isAbandoned(next, block) || without > max(kept, 1)
 }
 
 // wentOnWithout counts the relays whose own nodes built the next slot on one of this slot's parents, and not on the block.

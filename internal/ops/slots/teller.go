@@ -76,7 +76,7 @@ const mostReviewers = 64
 // since another may have served or published the block. So a quiet network sends nothing.
 func (t *Teller) Review(ctx context.Context, self string, slot auction.Slot) Story {
 	span := Span{slot, 1}
-	story := t.recorder.story(slot, t.sale(slot), []survey.Reply[[]Record]{{Relay: self, Answer: new(t.recorder.Summaries(span))}})
+	story := t.recorder.ownStory(slot, t.sale(slot), self)
 	_, unsure := first(story.blocks(), func(q Request) bool { return q.Refusal.Code != auction.UnknownBid })
 	unsure = story.Outcome == Unsold && unsure || story.Outcome == Delivered && story.isHearsay()
 	if story.Outcome == Missed || story.Outcome == Empty || story.Outcome == Unknown || unsure || story.disputed {
@@ -143,6 +143,10 @@ func (r *Recorder) story(slot auction.Slot, sale *Bid, replies []survey.Reply[[]
 	return s
 }
 
+func (r *Recorder) ownStory(slot auction.Slot, sale *Bid, self string) Story {
+	return r.story(slot, sale, []survey.Reply[[]Record]{{Relay: self, Answer: new(r.Summaries(Span{slot, 1}))}})
+}
+
 // Closed returns the last slot for which no more bids or blocks are taken.
 func (r *Recorder) Closed() auction.Slot {
 	return r.network.SlotAt(r.now().Add(-r.network.SlotDuration / 3))
@@ -150,8 +154,7 @@ func (r *Recorder) Closed() auction.Slot {
 
 // OutcomeOf judges a sale in the ledger by this relay's own records.
 func (r *Recorder) OutcomeOf(row ledger.Row) Outcome {
-	own := survey.Reply[[]Record]{Answer: new(r.Summaries(Span{row.Key.Slot, 1}))}
-	story := r.story(row.Key.Slot, new(bidOf(row.Key, row.Rank)), []survey.Reply[[]Record]{own})
+	story := r.ownStory(row.Key.Slot, new(bidOf(row.Key, row.Rank)), "")
 	if story.Outcome == Delivered && story.isHearsay() {
 		return Unknown
 	}

@@ -15,9 +15,11 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/notices"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
@@ -64,7 +66,8 @@ type List struct {
 	// caughtUp is closed once the list has its peers' decisions and its file's.
 	caughtUp chan struct{}
 	// work wakes Run.
-	work wait.Signal
+	work     wait.Signal
+	commands *rate.Limiter
 
 	mu   sync.RWMutex
 	book trust.Book
@@ -83,6 +86,7 @@ type List struct {
 func Open(c Config) (l *List, err error) {
 	c.Group = cmp.Or(c.Group, new(replicated.Group))
 	l = &List{config: c, caughtUp: make(chan struct{}), work: wait.NewSignal()}
+	l.commands = rate.NewLimiter(notices.CommandsPerSecond, 1)
 	l.table, err = replicated.Open(replicated.Config{
 		Name: "builders", Dir: filepath.Join(c.Dir, "decisions"), Self: c.Self, Roster: c.Roster, Peers: c.Peers, Group: c.Group,
 		Key: keyOf, Load: l.Heed, Offered: l.Heed, Merge: later, Needless: l.isSettled, Writable: c.Writable, Logger: c.Logger,
@@ -201,6 +205,10 @@ func (l *List) Suspend(builder auction.PublicKey, slot auction.Slot) {
 func (l *List) Decide(ctx context.Context, choose func(*trust.Book) []trust.Entry) error {
 	if !l.hasCaughtUp() {
 		return errNotCaughtUp
+	}
+	l.commands.SetLimit(notices.CommandsPerSecond / rate.Limit(l.table.Roster().Size()))
+	if err := l.commands.Wait(ctx); err != nil {
+		return fmt.Errorf("too many decisions are waiting at this relay: %w", err)
 	}
 	// What is pushed here meanwhile is a rival, which this decision must not pass for having seen.
 	seen, err := l.readQuorum(ctx, commandPatience)

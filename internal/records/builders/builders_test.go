@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/notices"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
@@ -285,5 +287,23 @@ func TestAVoterThatMissedARosterChangeConfirmsNoList(t *testing.T) {
 		require.Eventually(t, func() bool { return read() == nil }, time.Minute, 5*time.Millisecond)
 		n.relays[5].config.Group.SetYielding(0)
 		require.Error(t, read())
+	})
+}
+
+func TestARelayMakesNoMoreThanItsShareOfDecisions(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := start(t)
+		var made atomic.Int64
+		var commands sync.WaitGroup
+		for range 200 {
+			commands.Go(func() {
+				assert.NoError(t, n.relays[0].Decide(t.Context(), func(book *trust.Book) []trust.Entry {
+					return book.Enact(trust.Decision{Builder: auction.PublicKey{9, byte(made.Add(1))}, Kind: trust.Block})
+				}))
+			})
+		}
+		time.Sleep(time.Second / 10)
+		assert.LessOrEqual(t, int(made.Load()), 1+notices.CommandsPerSecond/10/len(n.relays))
+		commands.Wait()
 	})
 }
