@@ -65,6 +65,9 @@ func (c *Client) PayloadIn(ctx context.Context, slot auction.Slot) (auction.Hash
 			return auction.Hash{}, err
 		}
 		payload, err := n.executionBlock(ctx, h.root, c.network.InGloas(slot))
+		if err == nil && auction.Hash(payload.Hash) == (auction.Hash{}) {
+			err = errors.New("the block names no execution block")
+		}
 		return auction.Hash(payload.Hash), err
 	})
 }

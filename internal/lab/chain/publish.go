@@ -70,7 +70,7 @@ func (s *Server) keepOffChain(c *blockContents) {
 // store is called with s.mu held.
 func (s *Server) store(c *blockContents) {
 	parent, _ := s.plan.Slot(c.Slot).Parent(c.ParentHash)
-	s.blocks[c.Root] = &block{root: c.Root, slot: c.Slot, number: parent.block.number + 1, parent: parent.block}
+	s.blocks[c.Root] = &block{root: c.Root, hash: c.BlockHash, slot: c.Slot, number: parent.block.number + 1, parent: parent.block}
 }
 
 // accept imports a valid block. It counts as canonical, but never becomes the head, which the script alone sets.
