@@ -41,10 +41,6 @@ func (r *Report) targets(x *evidence.Index) []Target {
 		return nil
 	}
 	faults := faultsUnderLoad(x)
-	agreed := 99.9
-	if faults.Has(history.Partition) || faults.Has(history.Degrade) || r.Relays >= manyRelays {
-		agreed = 99
-	}
 	targets := []Target{
 		atMost("Bid to everywhere p99", r.BidToEverywhere.p99(), everywhereLimit(&x.Run, !faults.Healthy()), unitMillis),
 		atLeast("Slots sold", percent(r.Sales.Share), 99.9, unitPercent),
@@ -53,7 +49,7 @@ func (r *Report) targets(x *evidence.Index) []Target {
 		atMost("Its median, over a status request's", r.headerOverPing(), 1, unitMillis),
 		atMost("getHeader refusals", percent(r.Refusals.Fraction), 0.1, unitPercent),
 		atMost("Signed block to payload, slowest", r.GetPayload.ifAny(r.GetPayload.Max), 1000, unitMillis),
-		atLeast("One winner in the burst, with one date", percent(r.Agreement.InBurst), agreed, unitPercent),
+		atLeast("One winner in the burst, with one date", percent(r.Agreement.InBurst), 100, unitPercent),
 		atLeast("One winner once settled", percent(r.Agreement.Settled), 100, unitPercent),
 		atMost("Gossip packets at the busiest relay", r.BusiestGossipRate, 3000, unitPerSecond),
 		atMost("Peak memory per relay", megabytes(r.PeakMemory), 512, unitMegabytes),
