@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"context"
 	"net/http"
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
@@ -59,9 +61,18 @@ func TestAReplayLowersNothingAndABlockedBuildersBidMakesWay(t *testing.T) {
 	time.Sleep(settleTime)
 	require.Equal(t, auction.Wei(300), n.header(t, euWest, parent).Value())
 
+	tops, _, err := websocket.Dial(t.Context(), gateway.url()+"/relay/v1/builder/top_bid", nil) //nolint:bodyclose // The socket owns it.
+	require.NoError(t, err)
 	n.builders(t, usEast, "block %s", firstBuilder.Public())
 	require.Eventually(t, func() bool {
 		header, err := ethtest.ParseHeader(n.call(t, euWest, headerPath(parent), sszType, nil).body, true)
 		return err == nil && header.Value() == auction.Wei(250)
 	}, longPatience, 50*time.Millisecond)
+
+	ctx, cancel := context.WithTimeout(t.Context(), longPatience)
+	defer cancel()
+	for err == nil {
+		_, _, err = tops.Read(ctx)
+	}
+	require.NoError(t, ctx.Err(), "the blocked builder's gateway hears no top bids, and must not seem to")
 }

@@ -13,7 +13,7 @@ import (
 // topBacklog is how many frames a subscriber may fall behind before it loses the oldest.
 const topBacklog = 64
 
-// topBids serves the top-bid websocket, which stays open while the relays behind it come and go.
+// topBids serves the top-bid websocket, which stays open while any relay gives it top bids.
 func (g *Gateway) topBids(w http.ResponseWriter, r *http.Request) error {
 	leave, err := g.admitReader()
 	if err != nil {
@@ -32,7 +32,10 @@ func (g *Gateway) topBids(w http.ResponseWriter, r *http.Request) error {
 		cancel()
 	}()
 	frames := make(chan []byte, topBacklog)
-	go g.followTop(ctx, func(top builder.TopBid) { pushOut(frames, top.Bytes()) })
+	go func() {
+		defer cancel()
+		g.followTop(ctx, func(top builder.TopBid) { pushOut(frames, top.Bytes()) })
+	}()
 	for {
 		select {
 		case <-ctx.Done():

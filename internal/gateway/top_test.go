@@ -18,12 +18,18 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 )
 
-// watchTop subscribes, and returns a function that demands the next frame's value.
-func (f *front) watchTop(t *testing.T) (requireTop func(wei uint64)) {
+func (f *front) dialTop(t *testing.T) *websocket.Conn {
 	t.Helper()
 	socket, _, err := websocket.Dial(t.Context(), f.URL+"/relay/v1/builder/top_bid", &websocket.DialOptions{HTTPClient: f.Client()}) //nolint:bodyclose // The library closes it.
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.CloseNow() })
+	return socket
+}
+
+// watchTop subscribes, and returns a function that demands the next frame's value.
+func (f *front) watchTop(t *testing.T) (requireTop func(wei uint64)) {
+	t.Helper()
+	socket := f.dialTop(t)
 	var last auction.Value
 	return func(wei uint64) {
 		t.Helper()
@@ -94,4 +100,25 @@ func TestTopBidsComeOnAnyKeyThatCanLogIn(t *testing.T) {
 		r.setTop(t, 100)
 		f.watchTop(t)(100)
 	})
+}
+
+func TestTopBidsCloseOnceNoRelayGivesThem(t *testing.T) {
+	for name, fail := range map[string]func(*testing.T, *relay){
+		"silent":  func(t *testing.T, r *relay) { r.link.freeze(t) },
+		"cut off": func(_ *testing.T, r *relay) { r.tops.CutOff.Store(true) },
+	} {
+		bubble.Run(t, name, func(t *testing.T) {
+			r := startRelay(t, networkIn(eth.Electra))
+			socket := startGateway(t, gateway.Config{}, r).dialTop(t)
+			r.setTop(t, 100)
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+			defer cancel()
+			_, _, err := socket.Read(ctx)
+			require.NoError(t, err)
+			fail(t, r)
+			_, _, err = socket.Read(ctx)
+			require.Error(t, err)
+			require.NoError(t, ctx.Err(), "the feed stayed open on a bid that may be gone")
+		})
+	}
 }

@@ -9,7 +9,11 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 )
 
-const topCheckEvery = 100 * time.Millisecond
+const (
+	topCheckEvery = 100 * time.Millisecond
+	// topOutageLimit lets a stream that was reset reopen.
+	topOutageLimit = time.Second
+)
 
 // streams returns those of the first key that can log in, best first.
 func (g *Gateway) streams() []*stream {
@@ -30,14 +34,21 @@ type topSources struct {
 	merge     topMerge
 }
 
-// followTop takes top bids from the relays that can serve, until ctx ends.
+// followTop takes top bids from the relays that can serve, until ctx ends or none has given them for a while,
+// as when the gateway's own builder is blocked. The last frame could not be taken back then.
 func (g *Gateway) followTop(ctx context.Context, changed func(builder.TopBid)) {
 	t := &topSources{open: map[*stream]*builder.Client{}, refusedAt: map[*link]time.Time{}, merge: topMerge{changed: changed}}
 	defer t.leave(func(*stream) bool { return true })
+	workedAt := time.Now()
 	for ok := true; ok; ok = wait.For(ctx, topCheckEvery) {
 		heard := slices.DeleteFunc(g.streams(), (*stream).check)
 		// A silent relay is left only for one that works.
 		replaced := slices.ContainsFunc(heard, func(s *stream) bool { return t.open[s] != nil && t.open[s].Err() == nil })
+		if replaced {
+			workedAt = time.Now()
+		} else if time.Since(workedAt) > topOutageLimit {
+			return
+		}
 		t.leave(func(s *stream) bool { return t.open[s].Err() != nil || replaced && !slices.Contains(heard, s) })
 		t.merge.catchUp(time.Now())
 		for _, s := range heard {

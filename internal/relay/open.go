@@ -64,6 +64,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.timetable = timetable.Timetable{SlotDuration: r.network.SlotDuration, Retention: settings.Retention.Duration}
 	r.onChain = &onchain.Identity{Network: r.network, Key: r.setup.BuilderKey, Roster: r.rosterFile.Load}
 	r.validator = eth.NewValidator(r.network)
+	r.validator.Level = r.level
 	if len(settings.Simulators) > 0 {
 		r.simulator = blocksim.New(r.log, settings.Simulators...)
 	}

@@ -8,6 +8,9 @@
 
 **Fix.** Before Gloas the frame has the coinbase.
 
-**Still open.** A Gloas header has no coinbase, and most relays have only the header. The field is then zero, and no longer another address. To add it changes the stored header, so it needs a new level, and has not been built.
+**Second fix.** A Gloas header had no coinbase, and most relays have only the header, so the field was zero. From level 7 on the header has it, after the trace's extension.
+The bid's ID and seal are as they were, and both forms are read. v0.6.0 refuses the longer one, so at level 6 the field stays zero.
 
-**Tests.** `TestTopBidReachesBothKindsOfWatcher` now demands the coinbase, and fails without the fix. `TestAGloasHeaderHasTheCoinbase` is expected to fail.
+**Cost.** 20 bytes in each Gloas header, on the wire and on disk.
+
+**Tests.** `TestTopBidReachesBothKindsOfWatcher` and `TestAGloasHeaderHasTheCoinbase` each failed before its fix.

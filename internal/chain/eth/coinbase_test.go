@@ -1,13 +1,12 @@
 package eth_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 )
 
 func TestAGloasHeaderHasTheCoinbase(t *testing.T) {
@@ -16,8 +15,13 @@ func TestAGloasHeaderHasTheCoinbase(t *testing.T) {
 	require.NoError(t, err)
 	header, err := eth.ParseHeader(bid)
 	require.NoError(t, err)
-	if coinbase := eth.Address(bid.Rank.Builder[:]); header.Coinbase() != coinbase {
-		err = fmt.Errorf("a top bid has %s for the coinbase %s", header.Coinbase(), coinbase)
-	}
-	knownbug.Expect(t, "L13", err)
+	require.Equal(t, eth.Address(bid.Rank.Builder[:]), header.Coinbase())
+
+	f.validator.Level = func() level.Level { return level.First }
+	earlier, err := f.validate(f.submit())
+	require.NoError(t, err)
+	require.Equal(t, bid.ID, earlier.ID)
+	require.Len(t, earlier.Header, len(bid.Header)-len(eth.Address{}), "v0.6.0 must be able to read it")
+	_, err = eth.ParseHeader(earlier)
+	require.NoError(t, err)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -23,10 +24,11 @@ import (
 //
 //	1 byte          the fork
 //	3 bytes         the number of transactions
-//	1 byte          the size of the trace's extension, which is zero before format 4
+//	1 byte          the size of the extensions, which is zero before format 4
 //	2 bytes         the number of blobs
 //	332 bytes       the builder's signed trace
 //	0 or 52 bytes   its extension
+//	0 or 20 bytes   the block's coinbase, from Gloas and level 7 on
 //	32 bytes each   the names of the blobs' pieces
 //	the rest        the offer in SSZ: a BuilderBid, or from Gloas on a gloasOffer
 const (
@@ -56,10 +58,13 @@ func bidID(trace SignedTrace, root auction.Hash) auction.Hash {
 }
 
 // newBid summarises a payload whose block hash has been checked.
-func newBid(attributes *Attributes, registration Registration, p payload.Payload, b *submission.Body, frame *Frame, transactionsRoot auction.Hash) (*auction.Bid, error) {
+func newBid(attributes *Attributes, registration Registration, p payload.Payload, b *submission.Body, frame *Frame, transactionsRoot auction.Hash, at level.Level) (*auction.Bid, error) {
 	header := binary.LittleEndian.AppendUint32([]byte{byte(frame.Fork)}, uint32(len(b.Transactions)))
 	header = binary.LittleEndian.AppendUint16(header, uint16(len(b.Blobs)))
 	extension := frame.Trace.extension()
+	if frame.Fork >= Gloas && at >= level.Mended {
+		extension = append(extension, frame.Execution.FeeRecipient[:]...)
+	}
 	header = append(frame.Trace.Append(header), extension...)
 	header[headerExtendedAt] = byte(len(extension))
 	commitments := make([]deneb.KZGCommitment, len(b.Blobs))
@@ -129,7 +134,8 @@ type Header struct {
 	BlockNumber uint64
 	NumTx       int
 
-	trace SignedTrace
+	trace    SignedTrace
+	coinbase Address
 	// Only the offer of the header's fork is set.
 	offer      builderapi.BuilderBid
 	gloasOffer gloasOffer
@@ -147,7 +153,11 @@ func ParseHeader(bid *auction.Bid) (*Header, error) {
 		NumTx: int(binary.LittleEndian.Uint32(bid.Header[headerTxCountAt:]) % (1 << 24)),
 		trace: decodeTrace(trace[:submission.TraceSize], trace[submission.TraceSize:]),
 	}
-	switch extension := bid.Header[headerExtensionAt:][:bid.Header[headerExtendedAt]]; len(extension) {
+	extension := bid.Header[headerExtensionAt:][:bid.Header[headerExtendedAt]]
+	if at := len(extension) - len(h.coinbase); at == 0 || at == extensionSize {
+		extension, h.coinbase = extension[:at], Address(extension[at:])
+	}
+	switch len(extension) {
 	case 0:
 	case extensionSize:
 		h.trace.ParentRoot, h.trace.Wallet = auction.Hash(extension), Address(extension[len(auction.Hash{}):])
@@ -182,20 +192,15 @@ func (h *Header) readOffer(encoded []byte) (blockHash phase0.Hash32, err error) 
 		return blockHash, err
 	}
 	block := h.offer.Header
-	h.BlockNumber = block.BlockNumber
+	h.BlockNumber, h.coinbase = block.BlockNumber, Address(block.FeeRecipient)
 	return block.BlockHash, nil
 }
 
 // Trace returns what the builder signed.
 func (h *Header) Trace() SignedTrace { return h.trace }
 
-// Coinbase returns the block's own fee recipient, or zero from Gloas on, when a header lacks it.
-func (h *Header) Coinbase() Address {
-	if h.Fork >= Gloas {
-		return Address{}
-	}
-	return Address(h.offer.Header.FeeRecipient)
-}
+// Coinbase returns the block's own fee recipient, or zero for a Gloas bid that entered at level 6.
+func (h *Header) Coinbase() Address { return h.coinbase }
 
 // ProposerFeeRecipient returns whom the bid pays in the end. A trace may name the network's wallet instead.
 func (h *Header) ProposerFeeRecipient() Address {
