@@ -101,7 +101,7 @@ func (n *network) saveThrough(t *testing.T, m *builderMachine, encoding string, 
 	return bid
 }
 
-// watchTop subscribes to top bids. The result reports whether a bid has been among them.
+// watchTop subscribes to top bids. The result reports whether a bid has been among them, with its coinbase.
 func (m *builderMachine) watchTop(t *testing.T) (shown func(ethtest.Submission) bool) {
 	t.Helper()
 	tops, _, err := websocket.Dial(t.Context(), m.url()+"/relay/v1/builder/top_bid", nil) //nolint:bodyclose // The socket owns it.
@@ -109,12 +109,12 @@ func (m *builderMachine) watchTop(t *testing.T) (shown func(ethtest.Submission) 
 	var blocks sync.Map
 	go func() {
 		for _, frame, err := tops.Read(t.Context()); err == nil; _, frame, err = tops.Read(t.Context()) {
-			blocks.Store(auction.Hash(frame[24:56]), true)
+			blocks.Store(auction.Hash(frame[24:56]), eth.Address(frame[136:156]))
 		}
 	}()
 	return func(bid ethtest.Submission) bool {
-		_, seen := blocks.Load(bid.Trace.BlockHash)
-		return seen
+		coinbase, _ := blocks.Load(bid.Trace.BlockHash)
+		return coinbase == eth.Address(bid.Trace.Builder[:])
 	}
 }
 
