@@ -123,6 +123,9 @@ func ReadJSON(fork Fork, from io.Reader, recent *submission.RecentBlobs, arrived
 
 // FrameFromJSON encodes the frame of a submission that lacks its transactions, access list and blobs bundle.
 func FrameFromJSON(fork Fork, text []byte) (frame []byte, err error) {
+	if len(text) > maxOutline {
+		return nil, errLongOutline
+	}
 	s := submissionJSON{Execution: &executionJSON{AccessList: new(listHex)}, Bundle: new(bundleJSON)}
 	err = guarded(func() (err error) {
 		if err = json.Unmarshal(text, &s); err == nil {

@@ -13,6 +13,7 @@ import (
 	hex "github.com/tmthrgd/go-hex"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -24,16 +25,22 @@ const (
 	maxSpareRuns = 8
 	// maxUnlifted bounds what the decoder must buffer of one string.
 	maxUnlifted = 1 << 20
+	// maxOutline bounds all the text that does not become pieces, since the decoder may hold any of it several times over.
+	// It has room for twice the deposits that a block may have before Gloas.
+	maxOutline = 8 << 20
 )
 
-var errLongString = errors.New("a string of over 1 MiB must be plain hex")
+var (
+	errLongString  = errors.New("a string of over 1 MiB must be plain hex")
+	errLongOutline = auction.Refuse(auction.TooLarge, "a JSON submission may take 8 MiB besides its transactions, access list and blobs")
+)
 
 // hexLifter passes on JSON text without the bulk of its long hex strings, which it decodes in whole runs.
-// The JSON decoder would buffer each such string whole, and scan it a byte at a time.
+// The JSON decoder would buffer each such string whole, and scan it a byte at a time. Runs of white space are shortened too.
 type hexLifter struct {
 	from *bufio.Reader
-	// passed counts the bytes given out.
-	passed int64
+	// passed counts the bytes given out, and taken those of them that next has read.
+	passed, taken int64
 	// openedAt is what passed was just after the last opening quote.
 	openedAt int64
 	// inString is set between quotes, opened just after the first, and escaped just after a backslash.
@@ -61,12 +68,16 @@ func (l *hexLifter) release() {
 
 // Read waits for input only if it has nothing to return.
 func (l *hexLifter) Read(p []byte) (n int, err error) {
+	p = p[:min(len(p), l.from.Size())]
 	for n < len(p) && (n == 0 || l.hasQuoteNear()) {
 		if l.opened {
 			l.openedAt = l.passed
 		}
 		if l.inString && l.passed-l.openedAt > maxUnlifted {
 			return n, errLongString
+		}
+		if l.outline() > maxOutline+maxUnlifted+int64(l.from.Size()) { // the decoder may have read so far ahead
+			return n, errLongOutline
 		}
 		if l.opened && l.lift() {
 			p[n], n, l.passed = liftedMark, n+1, l.passed+1
@@ -76,11 +87,19 @@ func (l *hexLifter) Read(p []byte) (n int, err error) {
 			return n, err
 		}
 		text, _ := l.from.Peek(min(l.from.Buffered(), len(p)-n))
+		between := !l.inString
 		size, _ := l.from.Discard(copy(p[n:], text[:l.follow(text)]))
+		if between {
+			size = len(slices.CompactFunc(p[n:n+size], func(a, b byte) bool { return isSpace(a) && isSpace(b) }))
+		}
 		n, l.passed = n+size, l.passed+int64(size)
 	}
 	return n, nil
 }
+
+func isSpace(c byte) bool { return c == ' ' || c == '\n' || c == '\t' || c == '\r' }
+
+func (l *hexLifter) outline() int64 { return l.passed - l.taken }
 
 func (l *hexLifter) hasQuoteNear() bool {
 	text, _ := l.from.Peek(min(l.from.Buffered(), runDigits))
@@ -143,6 +162,7 @@ func (l *hexLifter) next(d *jsontext.Decoder) (runs submission.Rope, err error) 
 	if err != nil {
 		return nil, err
 	}
+	l.taken += int64(len(quoted))
 	text := quoted[1 : len(quoted)-1]
 	if bytes.IndexByte(text, '\\') >= 0 {
 		text, _ = jsontext.AppendUnquote(nil, quoted) // the decoder has checked it

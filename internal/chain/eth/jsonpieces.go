@@ -34,7 +34,7 @@ type jsonCutter struct {
 func (c *jsonCutter) read(from io.Reader) error {
 	text := newHexLifter(from)
 	defer text.release()
-	return json.UnmarshalRead(text, &c.submissionJSON, json.WithUnmarshalers(json.JoinUnmarshalers(
+	err := json.UnmarshalRead(text, &c.submissionJSON, json.WithUnmarshalers(json.JoinUnmarshalers(
 		onHex[transactionHex](text, func(runs submission.Rope) {
 			if len(runs) != 1 {
 				runs = submission.Rope{runs.Bytes()}
@@ -49,6 +49,10 @@ func (c *jsonCutter) read(from io.Reader) error {
 			}
 		}),
 		onHex[blobHex](text, func(runs submission.Rope) { c.addBlob(text.join(runs)) }))))
+	if err == nil && text.outline() > maxOutline {
+		return errLongOutline
+	}
+	return err
 }
 
 func onHex[T any](text *hexLifter, take func(runs submission.Rope)) *json.Unmarshalers {

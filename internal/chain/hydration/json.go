@@ -46,6 +46,9 @@ type bundleJSON struct {
 type keyJSON uint64
 
 func (k *keyJSON) UnmarshalJSON(text []byte) error {
+	if len(text) > len(`"18446744073709551615"`) {
+		return strconv.ErrRange // ParseUint's own error would quote it whole
+	}
 	key, err := strconv.ParseUint(string(bytes.Trim(text, `"`)), 10, 64)
 	*k = keyJSON(key)
 	return err
