@@ -98,6 +98,30 @@ type Offer struct {
 	Answer func(error)
 }
 
+// Interruptible returns a way to answer an offer whose Fetch may be under way, which it ends first. Call it before Fetch.
+func (o *Offer) Interruptible() (answer func(error)) {
+	turn := make(chan struct{}, 1)
+	fetch := o.Fetch
+	unanswered, end := context.WithCancelCause(context.Background())
+	o.Fetch = func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		if unanswered.Err() != nil {
+			return nil, context.Cause(unanswered)
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(unanswered, cancel)()
+		return fetch(ctx, arrived)
+	}
+	return func(refusal error) {
+		end(refusal)
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		o.Answer(refusal)
+	}
+}
+
 // SignedLast reports whether the signature is still to come, in the payload's frame,
 // as it usually is in JSON. Trace.ID means nothing until then.
 func (o *Offer) SignedLast() bool { return o.Trace.Signature == eth.Signature{} }

@@ -42,6 +42,7 @@ func (r *Relay) offer(ctx context.Context, offers []*ingest.Offer, arrived time.
 	r.beacon.CatchUp() // or a parent that is back on the chain might be called abandoned
 	offers = slices.DeleteFunc(offers, func(offer *ingest.Offer) bool { return r.holdHopeless(ctx, offer, arrived) })
 	r.driver.offer(func(l *membership.Epochs, now node.Time) {
+		waited := time.Since(arrived)
 		for _, offer := range offers {
 			trace := &offer.Trace
 			listed, refusal := r.builders.Admit(trace.Builder, trace.Value)
@@ -50,7 +51,7 @@ func (r *Relay) offer(ctx context.Context, offers []*ingest.Offer, arrived time.
 				continue
 			}
 			r.driver.dispatch(l.Step(now, node.Offer{
-				Request: r.driver.newRequest(r.listenerFor(ctx, offer, arrived)),
+				Request: r.driver.newRequest(now.Mono-waited, r.listenerFor(ctx, offer, arrived)),
 				Key:     trace.Key(), Rank: trace.Rank(), ParentRoot: offer.ParentRoot,
 				Sender: offer.Sender, Network: offer.Network, Listed: listed, Authenticated: offer.Authenticated, Sequence: offer.Sequence,
 			}))
@@ -120,14 +121,19 @@ func (r *Relay) screenAgain(ctx context.Context, offer *ingest.Offer, arrived ti
 // listenerFor acts on what the node says of an offer. It does so even if the builder
 // has gone, since the node must be told how a validation went.
 func (r *Relay) listenerFor(ctx context.Context, offer *ingest.Offer, arrived time.Time) listener {
+	var interrupt func(error)
 	return func(reply host.Effect) {
 		switch reply := reply.(type) {
 		case admission.Validate:
+			interrupt = offer.Interruptible()
 			go r.validate(ctx, offer, reply, arrived)
 		case host.Answer:
-			if reply.Refusal != nil && reply.Refusal.Code == auction.SimulationFailed {
-				go r.answerInvalid(ctx, offer, reply.Refusal)
-			} else {
+			switch {
+			case reply.Refusal == overdue && interrupt != nil:
+				go interrupt(overdue)
+			case reply.Refusal != nil && reply.Refusal.Code == auction.SimulationFailed:
+				go r.answerInvalid(ctx, offer, reply.Refusal, arrived.Add(answerLimit))
+			default:
 				offer.Answer(asError(reply.Refusal))
 			}
 		}

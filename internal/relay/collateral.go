@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -95,7 +96,9 @@ func (r *Relay) forfeit(e collateral.Forfeit) {
 }
 
 // answerInvalid tells a builder that its block has failed only once any forfeit is sure to outlast this relay.
-func (r *Relay) answerInvalid(ctx context.Context, offer *ingest.Offer, verdict error) {
+func (r *Relay) answerInvalid(ctx context.Context, offer *ingest.Offer, verdict error, by time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, by)
+	defer cancel()
 	offer.Answer(cmp.Or(r.builders.ConfirmForfeits(ctx, offer.Trace.Builder), verdict))
 }
 

@@ -40,18 +40,15 @@ type driver struct {
 	epochs      *membership.Epochs
 	timer       *time.Timer
 	timerAt     time.Duration
-	requests    map[host.RequestID]listener
+	requests    map[host.RequestID]request
 	lastRequest host.RequestID
+	nextExpiry  time.Duration
 }
-
-// listener hears from the node about one request: at most one Validate, then one
-// Answer. It runs under the lock, so it must not block.
-type listener func(host.Effect)
 
 func newDriver(epochs *membership.Epochs, now func() node.Time, collect func(), perform func(host.Effect), publish func(*headers.Snapshot), gather func(func())) *driver {
 	return &driver{
 		now: now, collect: collect, perform: perform, publish: publish, gather: gather,
-		epochs: epochs, timer: time.NewTimer(0), requests: map[host.RequestID]listener{},
+		epochs: epochs, timer: time.NewTimer(0), requests: map[host.RequestID]request{},
 	}
 }
 
@@ -72,6 +69,7 @@ func (d *driver) tick() {
 	d.inspect(func(epochs *membership.Epochs, now node.Time) {
 		d.timerAt = 0
 		d.dispatch(epochs.Step(now, node.Tick{}))
+		d.expire(now.Mono)
 		d.publish(epochs.Snapshot())
 	})
 }
@@ -142,28 +140,13 @@ func (d *driver) dispatch(effects []host.Effect) {
 	for _, effect := range effects {
 		switch e := effect.(type) {
 		case admission.Validate:
-			d.tell(e.Request, effect)
+			d.validate(e)
 		case host.Answer:
-			d.tell(e.Request, effect)
-			delete(d.requests, e.Request)
+			d.answer(e)
 		default:
 			d.perform(effect)
 		}
 	}
-}
-
-// tell ignores a request that has had its answer, since several parts of a node can each answer a bid.
-func (d *driver) tell(request host.RequestID, effect host.Effect) {
-	if hear := d.requests[request]; hear != nil {
-		hear(effect)
-	}
-}
-
-// newRequest starts a client's request. Call it under the lock.
-func (d *driver) newRequest(hear listener) host.RequestID {
-	d.lastRequest++
-	d.requests[d.lastRequest] = hear
-	return d.lastRequest
 }
 
 // offer runs a function that dispatches a batch of bids. Batches queue for the lock among
@@ -179,7 +162,7 @@ func (d *driver) offer(batch func(*membership.Epochs, node.Time)) {
 func (d *driver) ask(ctx context.Context, request func(host.RequestID) node.Event) (host.Answer, error) {
 	replies := make(chan host.Effect, 1)
 	d.inspect(func(epochs *membership.Epochs, now node.Time) {
-		d.dispatch(epochs.Step(now, request(d.newRequest(func(reply host.Effect) { replies <- reply }))))
+		d.dispatch(epochs.Step(now, request(d.newRequest(now.Mono, func(reply host.Effect) { replies <- reply }))))
 	})
 	select {
 	case reply := <-replies:

@@ -19,7 +19,7 @@ func idleDriver() *driver {
 
 func TestASecondAnswerIsDropped(t *testing.T) {
 	d, heard := idleDriver(), 0
-	answer := host.Answer{Request: d.newRequest(func(host.Effect) { heard++ })}
+	answer := host.Answer{Request: d.newRequest(0, func(host.Effect) { heard++ })}
 	require.NotPanics(t, func() { d.dispatch([]host.Effect{answer, answer}) })
 	require.Equal(t, 1, heard)
 }

@@ -10,3 +10,10 @@ A bound on strings alone would have missed a list of many, and the message that 
 **Cost.** An unknown member with a string of over 1 MiB is refused, where it was skipped.
 
 **Tests.** `TestALongStringInASmallFieldIsRefusedWithoutBeingCopied` and `TestSmallFieldsAreBoundedWhateverTheirShape` failed before the fix.
+
+## Numbers and execution requests
+
+A second tester took a relay to 424 MiB with a long number, and with a long `execution_requests`. Each bound above came only after the decoder had buffered the value.
+
+One rule now covers every shape. The text that does not become pieces may take 8 MiB, and reading stops soon after that. Runs of white space are shortened before the decoder sees them, so they count for little.
+`TestWhatIsNotBulkIsBoundedWhereverItStands` failed before. A block with over about 18,000 deposits must now be sent as SSZ.
