@@ -38,6 +38,10 @@ func (r *Relay) openArchive() repairer.Archive {
 	return r.archive.filler
 }
 
+func (r *Relay) closedStore() archive.ClosedStore {
+	return archive.ClosedStore{Shelf: r.setup.Shelf, Network: r.network.ID(), Dir: r.bidsDir(), Pace: pace.New(r.linkBits()/8*archivePercent/100, nil)}
+}
+
 func (r *Relay) linkBits() int64 { return int64(r.setup.Relay.BulkMbit) * 1_000_000 }
 
 // expiredBelow returns how far retention may have deleted bids. A new disk's own deletions lag behind that.

@@ -20,7 +20,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/backup"
 	"github.com/tollgate-relay/tollgate/internal/ops/directory"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
-	"github.com/tollgate-relay/tollgate/internal/payload/archive"
 	"github.com/tollgate-relay/tollgate/internal/payload/repairer"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
@@ -160,7 +159,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 }
 
 func (r *Relay) openStore(ctx context.Context, head auction.Slot) (bids *store.Store, err error) {
-	r.archive.closed = archive.ClosedStore{Shelf: r.setup.Shelf, Network: r.network.ID(), Dir: r.bidsDir()}
+	r.archive.closed = r.closedStore()
 	options := store.Options{Network: r.network.ID(), Logger: r.log, Fault: r.faults.disk}
 	err = r.awaitDisk(ctx, head, func() (err error) {
 		var heldBack error

@@ -10,3 +10,6 @@ The bookmark would not do: it is in the index, and repair may have added bids be
 **Test.** `TestAClosedStoreMayDeleteOnlyWhatIsArchived`.
 
 **Cost.** Such a start reads up to 1 GiB. If the archive hangs too, the relay may take 10 s to notice that the disk has room.
+
+**A second cause.** A tester, a model, found that the relay still never started if its oldest bids had yet to be archived, since a closed store could not upload. It now makes those volumes from the packs' own records.
+`TestAClosedStoreArchivesWhatItMustDelete` shows it. The packs of the last eight slots are still open, and a start frees none of those.

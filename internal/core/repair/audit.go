@@ -185,6 +185,7 @@ func (m *Machine) awaitInventories(now time.Duration) {
 
 func (m *Machine) decide(now time.Duration) {
 	a, firstLook := m.audit, m.audit.short == nil
+	m.passedOver = max(m.passedOver, (&census{roster: m.roster, inventories: a.inventories}).expiredBelow())
 	if m.narrowToPage(); a.sealed {
 		m.compare(a)
 		m.audit = nil

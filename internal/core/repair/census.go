@@ -55,12 +55,21 @@ func (c *census) isSafe(ref auction.Ref) bool {
 	return c.suffice(func(id roster.RelayID) bool { return slices.Contains(holders, id) })
 }
 
-// isShort reports whether a bid needs more copies. One that too few voters would keep has expired.
-func (c *census) isShort(ref auction.Ref) bool {
-	mayKeep := func(id roster.RelayID) bool {
-		return c.inventories[id] == nil || c.inventories[id].KeepsFrom <= ref.Slot
+// isShort reports whether a bid needs more copies.
+func (c *census) isShort(ref auction.Ref) bool { return !c.isSafe(ref) && !c.hasExpired(ref.Slot) }
+
+// hasExpired reports whether too few voters would keep a slot's bids.
+func (c *census) hasExpired(slot auction.Slot) bool {
+	return !c.suffice(func(id roster.RelayID) bool { return c.inventories[id] == nil || c.inventories[id].KeepsFrom <= slot })
+}
+
+func (c *census) expiredBelow() (below auction.Slot) {
+	for _, inventory := range c.inventories {
+		if inventory.KeepsFrom > below && c.hasExpired(inventory.KeepsFrom-1) {
+			below = inventory.KeepsFrom
+		}
 	}
-	return !c.isSafe(ref) && c.suffice(mayKeep)
+	return below
 }
 
 // route is the way of a copy.

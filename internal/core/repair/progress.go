@@ -62,6 +62,9 @@ func (m *Machine) Mark() uint64 { return m.mark }
 // WholeFrom returns the slot since which this relay's disk has had all that it should, or Refilling.
 func (m *Machine) WholeFrom() auction.Slot { return m.wholeFrom }
 
+// PassedOver returns the slot before which audits have taken bids for expired. They may not have been deleted yet.
+func (m *Machine) PassedOver() auction.Slot { return m.passedOver }
+
 // Joined reports that this relay has never had a bid to keep, and so is not refilling. The former roster answers for earlier slots.
 func (m *Machine) Joined() {
 	if m.wholeFrom == Refilling {

@@ -103,6 +103,7 @@ type Machine struct {
 	unfinished bool
 	wholeFrom  auction.Slot
 	keepsFrom  auction.Slot
+	passedOver auction.Slot
 
 	poll     poll
 	archived func(auction.Slot) (auction.Slot, bool)

@@ -2,17 +2,20 @@ package archive
 
 import (
 	"context"
+	"io"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 )
 
-// ClosedStore is a store that cannot be opened, or filled from, until its disk has room.
+// ClosedStore is a store that cannot be opened until its disk has room.
 type ClosedStore struct {
 	Shelf   Shelf
 	Network [32]byte
 	Dir     string
+	Pace    pace.Pace
 
 	calls   chan struct{}
 	askedAt time.Time
@@ -20,7 +23,7 @@ type ClosedStore struct {
 	problem error
 }
 
-// Secured returns how far the archive is known to have the slots before one, and why no further. It may be called often.
+// Secured archives enough of the slots before one to free the disk. It returns how far that is done, and why no further. It may be called often.
 func (c *ClosedStore) Secured(ctx context.Context, before auction.Slot) (auction.Slot, error) {
 	if c.calls == nil {
 		c.calls = make(chan struct{}, maxHung)
@@ -28,6 +31,10 @@ func (c *ClosedStore) Secured(ctx context.Context, before auction.Slot) (auction
 	if before > 0 && time.Since(c.askedAt) >= retryPause {
 		c.secured, c.problem = store.ArchivedBelow(c.Dir, before, func(slot auction.Slot) (map[string]int64, error) {
 			return list(ctx, c.calls, c.Shelf, folderOf(c.Network, slot))
+		}, func(slot auction.Slot) store.VolumeUser {
+			return func(name string, size int64, content func() io.Reader) error {
+				return upload(ctx, c.calls, c.Shelf, c.Pace, folderOf(c.Network, slot)+name, size, content)
+			}
 		})
 		c.askedAt = time.Now()
 	}

@@ -202,19 +202,19 @@ func (f *Filler) shelve(ctx context.Context, slot auction.Slot) error {
 		return err
 	}
 	return eachMissing(func(name string, size int64, content func() io.Reader) error {
-		return f.upload(ctx, folderOf(f.config.Network, slot)+name, size, content)
+		return upload(ctx, f.calls, f.config.Shelf, f.config.Pace, folderOf(f.config.Network, slot)+name, size, content)
 	})
 }
 
-func (f *Filler) upload(ctx context.Context, name string, size int64, content func() io.Reader) error {
+func upload(ctx context.Context, places chan struct{}, shelf Shelf, speed pace.Pace, name string, size int64, content func() io.Reader) error {
 	digest, err := digestOf(content())
 	if err != nil {
 		return err
 	}
 	lent := &loan{from: content()}
 	defer lent.end()
-	_, err = within(ctx, callLimit+time.Duration(size/slowest)*time.Second, f.calls, func(ctx context.Context) (struct{}, error) {
-		return struct{}{}, f.config.Shelf.Put(ctx, name, size, f.config.Pace.Reader(ctx, lent), digest)
+	_, err = within(ctx, callLimit+time.Duration(size/slowest)*time.Second, places, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, shelf.Put(ctx, name, size, speed.Reader(ctx, lent), digest)
 	})
 	return err
 }

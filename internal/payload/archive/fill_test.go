@@ -122,9 +122,33 @@ func TestABucketWithObjectLockTakesUploads(t *testing.T) {
 	require.NotEmpty(t, <-digests)
 }
 
+type noUploads struct{ archive.Shelf }
+
+func (noUploads) Put(context.Context, string, int64, io.Reader, []byte) error {
+	return os.ErrPermission
+}
+
+func TestAClosedStoreArchivesWhatItMustDelete(t *testing.T) {
+	closed := archive.ClosedStore{Shelf: archive.Folder(t.TempDir()), Network: network, Dir: t.TempDir(), Pace: pace.New(1e10, nil)}
+	disk, err := store.Open(closed.Dir, store.Options{Reserve: 1})
+	require.NoError(t, err)
+	builder := storetest.NewBuilder(1)
+	shared := builder.Pieces(2, 5000)
+	blocks := []storetest.Block{builder.Block(5, shared), builder.Block(5, shared), builder.Block(20)}
+	for _, b := range blocks {
+		require.NoError(t, errors.Join(disk.Stage(b.Bid, b.Payload, time.Now()), disk.Put(b.Bid, b.Payload, time.Now())))
+	}
+	require.NoError(t, disk.Close())
+	secured, err := closed.Secured(t.Context(), 30)
+	require.NoError(t, err)
+	require.EqualValues(t, 30, secured)
+	requireArchived(t, closed.Shelf, blocks...)
+}
+
 func TestAClosedStoreMayDeleteOnlyWhatIsArchived(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		closed, builder := archive.ClosedStore{Shelf: archive.Folder(t.TempDir()), Network: network, Dir: t.TempDir()}, storetest.NewBuilder(1)
+		folder := archive.Folder(t.TempDir())
+		closed, builder := archive.ClosedStore{Shelf: noUploads{folder}, Network: network, Dir: t.TempDir(), Pace: pace.New(1e10, nil)}, storetest.NewBuilder(1)
 		disk, err := store.Open(closed.Dir, store.Options{Reserve: 1})
 		require.NoError(t, err)
 		defer disk.Close()
@@ -138,7 +162,7 @@ func TestAClosedStoreMayDeleteOnlyWhatIsArchived(t *testing.T) {
 		for slot := range auction.Slot(15) {
 			require.EqualValues(t, 5, securedAfter(disk.Put, 5+slot))
 		}
-		fillForAMinute(t, disk, closed.Shelf)
+		fillForAMinute(t, disk, folder)
 		require.EqualValues(t, 30, securedAfter(disk.Stage, 19))
 		require.EqualValues(t, 19, securedAfter(disk.Put, 19), "its pack has grown")
 		require.EqualValues(t, 6, securedAfter(disk.Put, 6), "it has another pack")

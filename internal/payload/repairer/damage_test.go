@@ -297,3 +297,17 @@ func TestAStartScrubsTheOpenAuction(t *testing.T) {
 		c.requireTwoCopies()
 	})
 }
+
+func TestARefillSaysWhichSlotsItLeftOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 40)
+		for _, r := range c.relays {
+			require.NoError(t, r.disk.DeleteBefore(1))
+		}
+		c.start(0, vfs.NewMem())
+		c.settle()
+		time.Sleep(2 * time.Second)
+		require.NotEmpty(t, c.relays[0].disk.Lacks([]auction.Ref{c.blocks[39].Ref()}), "slot 1 is about to go")
+		require.EqualValues(t, 2, c.relays[0].disk.Bookmark(store.Missed))
+	})
+}

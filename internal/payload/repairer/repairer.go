@@ -119,11 +119,14 @@ func (r *Repairer) recordRefill() error {
 	r.recording.Lock()
 	defer r.recording.Unlock()
 	r.mu.Lock()
-	wholeFrom, mark := r.machine.WholeFrom(), r.machine.Mark()
+	wholeFrom, mark, passedOver := r.machine.WholeFrom(), r.machine.Mark(), r.machine.PassedOver()
 	r.mu.Unlock()
 	if mark != r.mark {
 		r.mark = mark
 		r.config.Store.SetBookmark(store.CaughtUp, mark)
+	}
+	if r.config.Store.WholeFrom() == repair.Refilling {
+		r.config.Store.RaiseBookmark(store.Missed, passedOver)
 	}
 	return r.config.Store.SetWholeFrom(wholeFrom)
 }

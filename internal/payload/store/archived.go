@@ -17,7 +17,8 @@ const enoughFreed = 2 * DefaultReserve
 
 // ArchivedBelow returns a slot, at most before, below which a closed store has no valid bid that is not in one of its slot's volumes.
 // It goes by the packs alone and writes nothing, so it works on a disk with no byte free. It stops once a deletion would free enough.
-func ArchivedBelow(dir string, before auction.Slot, volumes func(auction.Slot) (sizes map[string]int64, err error)) (auction.Slot, error) {
+// It gives add each volume that is missing.
+func ArchivedBelow(dir string, before auction.Slot, volumes func(auction.Slot) (sizes map[string]int64, err error), add func(auction.Slot) VolumeUser) (auction.Slot, error) {
 	f := files{vfs.Default, dir}
 	packs, err := f.packsBefore(before)
 	if err != nil {
@@ -31,10 +32,11 @@ func ArchivedBelow(dir string, before auction.Slot, volumes func(auction.Slot) (
 		}
 		for _, path := range packs[slot] {
 			p, err := f.survey(path)
+			if err == nil && !p.isIn(sizes) {
+				err = f.lendSurveyed(path, p, add(slot))
+			}
 			if err != nil {
-				return slot, err
-			} else if !p.isIn(sizes) {
-				return slot, fmt.Errorf("the archive may lack bids of %s", path)
+				return slot, fmt.Errorf("the archive may lack bids of %s: %w", path, err)
 			}
 			freed += int(p.validEnd)
 		}
@@ -66,6 +68,17 @@ type surveyed struct {
 	slot auction.Slot
 	// validEnd is the end of its last valid bid whose record is sound.
 	validEnd uint32
+	valid    []*entry
+}
+
+func (f files) lendSurveyed(path string, p surveyed, use VolumeUser) error {
+	file, err := f.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	slices.SortFunc(p.valid, byPlace)
+	return lendVolume(reader{file}, p.valid, use)
 }
 
 func (f files) survey(path string) (p surveyed, err error) {
@@ -84,7 +97,7 @@ func (f files) survey(path string) (p surveyed, err error) {
 		if errors.Is(unread, ErrCorrupt) {
 			next = offset + blockSize // sound records may follow
 		} else if err = unread; err == nil && !e.staged {
-			p.slot, p.validEnd = e.Bid.Key.Slot, e.Place.End
+			p.slot, p.validEnd, p.valid = e.Bid.Key.Slot, max(p.validEnd, e.Place.End), append(p.valid, e)
 		}
 		offset = next
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 // Bookmark names a number that says how far some work has got. It is zero if it has never been set, or has been lost.
@@ -47,6 +48,15 @@ func (s *Store) Bookmark(name Bookmark) (at uint64) {
 // SetBookmark moves one. It is synced within a second, unless the disk is failing.
 func (s *Store) SetBookmark(name Bookmark, at uint64) {
 	_ = s.set([]byte{bookmarkPrefix, byte(name)}, binary.BigEndian.AppendUint64(nil, at)) // the index logs its failures
+}
+
+// RaiseBookmark moves one up to a slot, unless it is past that.
+func (s *Store) RaiseBookmark(name Bookmark, to auction.Slot) {
+	s.raising.Lock()
+	defer s.raising.Unlock()
+	if uint64(to) > s.Bookmark(name) {
+		s.SetBookmark(name, uint64(to))
+	}
 }
 
 func (s *Store) set(key, value []byte) error {

@@ -89,6 +89,7 @@ type Store struct {
 	damage    damage
 	unchecked atomic.Bool
 	whole     wholeness
+	raising   sync.Mutex
 	cursors   cursors
 
 	written, damaged wait.Signal

@@ -36,9 +36,12 @@ const VolumeSuffix = ".volume"
 // volumeName has a pack's id, how much of it the volume holds, and its number of bids.
 const volumeName = "%016x-%d-%d" + VolumeSuffix
 
-// Volumes lends each of a slot's packs as a volume, which content reads from its start. A name stands for one content.
+// VolumeUser is lent a volume, which content reads from its start. A name stands for one content.
+type VolumeUser = func(name string, size int64, content func() io.Reader) error
+
+// Volumes lends each of a slot's packs as a volume.
 // It checks no bytes, so Scrub comes before a copy. A pack whose reads have failed counts as no copy, and is left out.
-func (s *Store) Volumes(slot auction.Slot, use func(name string, size int64, content func() io.Reader) error) error {
+func (s *Store) Volumes(slot auction.Slot, use VolumeUser) error {
 	entries, err := s.entries(keyOf(bidPrefix, slot))
 	entries = slices.DeleteFunc(entries, s.damage.isUnreadable)
 	slices.SortFunc(entries, byPlace)
@@ -47,16 +50,17 @@ func (s *Store) Volumes(slot auction.Slot, use func(name string, size int64, con
 		for n < len(entries) && entries[n].Place.Pack == entries[0].Place.Pack {
 			n++
 		}
-		last, tail := entries[n-1].Place, volumeTail(entries[:n])
-		err = s.files.reading(slot, last.Pack, func(pack reader) error {
-			name := fmt.Sprintf(volumeName, last.Pack, last.End, n)
-			return use(name, int64(last.End)+int64(len(tail)), func() io.Reader {
-				return io.MultiReader(io.NewSectionReader(pack, 0, int64(last.End)), bytes.NewReader(tail))
-			})
-		})
+		err = s.files.reading(slot, entries[0].Place.Pack, func(pack reader) error { return lendVolume(pack, entries[:n], use) })
 		entries = entries[n:]
 	}
 	return err
+}
+
+func lendVolume(pack reader, entries []*entry, use VolumeUser) error {
+	last, tail := entries[len(entries)-1].Place, volumeTail(entries)
+	return use(fmt.Sprintf(volumeName, last.Pack, last.End, len(entries)), int64(last.End)+int64(len(tail)), func() io.Reader {
+		return io.MultiReader(io.NewSectionReader(pack, 0, int64(last.End)), bytes.NewReader(tail))
+	})
 }
 
 func volumeTail(entries []*entry) []byte {

@@ -56,10 +56,6 @@ func (l *Ledger) noteLapsed(members *roster.Roster, said map[roster.RelayID]hold
 			below = max(below, h.Expiry.Below)
 		}
 	}
-	l.lapsing.Lock()
-	defer l.lapsing.Unlock()
-	if below > l.lapsedBelow() {
-		l.config.Store.SetBookmark(store.Lapsed, uint64(below))
-	}
+	l.config.Store.RaiseBookmark(store.Lapsed, below)
 	return max(below, l.lapsedBelow())
 }

@@ -76,8 +76,6 @@ type Ledger struct {
 	indexing sync.Mutex
 	// reviewing is held for each change to the tenures.
 	reviewing sync.Mutex
-	// lapsing is held to raise that bookmark.
-	lapsing sync.Mutex
 	// mended is the footing on which no list was last found to need mending.
 	mended atomic.Pointer[footing]
 

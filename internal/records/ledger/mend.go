@@ -25,8 +25,9 @@ const (
 )
 
 var (
-	errNoTenure = errors.New("this voter's bids have yet to be repaired")
-	errNoRoom   = errors.New("the disk is too full")
+	errNoTenure   = errors.New("this voter's bids have yet to be repaired")
+	errUnrepaired = errors.New("another voter has yet to say what it has")
+	errNoRoom     = errors.New("the disk is too full")
 )
 
 // footing names the tenure that goes on. Mending is for the slots before its first.
@@ -96,7 +97,7 @@ func (l *Ledger) askOthers(ctx context.Context, q Query, own tenures) ([]Row, *c
 	return rows, heard, err
 }
 
-// findFrail returns the parts of a tenure that this voter should earn, oldest first.
+// findFrail returns the parts of a tenure that this voter should earn, oldest first. With an error there may be more.
 func (l *Ledger) findFrail(ctx context.Context, past tenure, own tenures) (frail []tenure, _ error) {
 	if past.First >= past.End {
 		return nil, nil
@@ -108,6 +109,11 @@ func (l *Ledger) findFrail(ctx context.Context, past tenure, own tenures) (frail
 	for _, part := range heard.split(past) {
 		if !heard.claims(part.First, past.Voters)(l.config.Self) && heard.isFrail(part.First) {
 			frail = joined(frail, part)
+		}
+	}
+	for _, h := range heard.heard {
+		if h.Partial {
+			return frail, errUnrepaired
 		}
 	}
 	return frail, nil

@@ -49,3 +49,13 @@ func TestPartOfAListEarnsNoTenure(t *testing.T) {
 	require.NoError(t, n.relays[0].mend(t.Context()))
 	n.requireRefused(auction.Expired, inSlot(950))
 }
+
+func TestMendingIsPendingWhileAnotherVoterCannotVouchYet(t *testing.T) {
+	n := newAging(t, 500)
+	n.refilling[1].Store(true)
+	n.wipe(1, closedSlot)
+	n.wipe(0, closedSlot)
+	n.reach(closedSlot + 1)
+	require.Error(t, n.relays[0].mend(t.Context()))
+	require.Positive(t, n.relays[0].Pending())
+}

@@ -52,9 +52,7 @@ func (l *Ledger) learnMissed(ctx context.Context, heard *deletions) {
 		*heard = deletions{filled, map[roster.RelayID]holding{l.config.Self: {Lost: l.isJustFilled()}}}
 	}
 	all := l.askDeletions(ctx, view.Roster.AllVoters(), view.Serial, heard.said)
-	if missed := min(l.noteLapsed(view.Roster, heard.said), filled); missed > l.missedBelow() {
-		disk.SetBookmark(store.Missed, uint64(missed))
-	}
+	disk.RaiseBookmark(store.Missed, min(l.noteLapsed(view.Roster, heard.said), filled))
 	if all {
 		disk.SetBookmark(store.MissedAt, uint64(filled)+1)
 	}
