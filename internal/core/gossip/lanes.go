@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/visibility"
@@ -21,7 +22,12 @@ func (g *Gossip) mergeInLane(step register.Step) (changed bool) {
 	if parent.Lanes, changed = parent.Lanes.Merge(step); changed {
 		host.Assert(parent.Lanes.Of(step.Bid.Rank.Builder).IsStaircase(), "each step of a lane is newer than the last, and visible later")
 	}
-	return changed
+	if step.Bid.Pledged && !step.Bid.IsCut() && g.host.Level >= level.Mended {
+		return changed
+	}
+	var beneath bool
+	parent.Unpledged, beneath = parent.Unpledged.Merge(step)
+	return changed || beneath
 }
 
 // MergeCut takes in a cut, and passes it on to this relay's followers.
@@ -42,7 +48,7 @@ func (g *Gossip) knownLanes() (known []message.KnownLanes) {
 		case g.host.TooLate(p.Key.Slot):
 			known = append(known, message.KnownLanes{Key: p.Key, Digest: new(p.Digest())})
 		default:
-			known = append(known, message.KnownLanes{Key: p.Key, Tops: p.Lanes.Summarize()})
+			known = append(known, message.KnownLanes{Key: p.Key, Tops: p.Lanes.Summarize(), Unpledged: p.Unpledged.SummarizeUnder(p.Lanes)})
 		}
 	}
 	return known
@@ -58,7 +64,13 @@ func (g *Gossip) laneSteps(pull *message.Pull, depth register.Depth) (steps []me
 		if known.Digest != nil && *known.Digest == p.Digest() {
 			continue
 		}
-		for _, step := range p.Lanes.MissingFrom(known.Tops, depth) {
+		missing := p.Lanes.MissingFrom(known.Tops, depth)
+		for _, step := range p.Unpledged.MissingFrom(slices.Concat(known.Unpledged, known.Tops), depth) {
+			if !slices.ContainsFunc(missing, func(s register.Step) bool { return s.Bid == step.Bid }) {
+				missing = append(missing, step)
+			}
+		}
+		for _, step := range missing {
 			steps = append(steps, g.describeStep(step))
 		}
 	}

@@ -1,13 +1,12 @@
 package headers
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 )
 
 func TestAQueryForPassedBidsLeavesOutPledges(t *testing.T) {
@@ -28,10 +27,11 @@ func TestAStreamIsNotSteppedDownWhileItsLeaderRaisesOnCollateral(t *testing.T) {
 		pledge, passed uint64
 		sent           bool
 	}{
-		"its builder raises":      {1, 101, 5, false},
-		"its builder lowers":      {1, 60, 5, true},
-		"a rival's pledge leads":  {2, 101, 5, true},
-		"a better bid has passed": {1, 120, 110, true},
+		"its builder raises":       {1, 101, 5, false},
+		"its builder lowers by 1%": {1, 99, 5, false},
+		"its builder lowers":       {1, 60, 5, true},
+		"a rival's pledge leads":   {2, 101, 5, true},
+		"a better bid has passed":  {1, 120, 110, true},
 	} {
 		r, held := newRelay().at(start).refresh(), auction.Rank{Value: auction.Wei(100), Builder: auction.PublicKey{1}}
 		want := r.store(c.passed, 0)
@@ -48,6 +48,7 @@ func TestAStreamIsNotSteppedDownWhileItsLeaderRaisesOnCollateral(t *testing.T) {
 
 func TestAStreamShowsABuilderThatRaisesFasterThanItIsSimulated(t *testing.T) {
 	r := newRelay().at(start).refresh()
+	r.host.Level = level.Mended
 	r.store(5, 0)
 	step := func(sequence uint64, pledged bool) *auction.Bid {
 		rank := auction.Rank{Value: auction.Wei(100 + sequence), Builder: auction.PublicKey{1}}
@@ -57,9 +58,5 @@ func TestAStreamShowsABuilderThatRaisesFasterThanItIsSimulated(t *testing.T) {
 	r.gossip.Merge(step(2, true), 0, nil)
 	got, answered := r.Snapshot().Winner(Query{Key: key.Bare(), Passed: true}, start)
 	require.True(t, answered)
-	var breach error
-	if got == nil || got.Sequence != 1 {
-		breach = errors.New("the stream does not send the valid bid of 101")
-	}
-	knownbug.Expect(t, "E8", breach)
+	require.Equal(t, step(1, false), got)
 }

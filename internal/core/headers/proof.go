@@ -37,7 +37,7 @@ type Waited struct {
 type view struct {
 	key                          auction.Key
 	register                     *register.Register
-	lanes                        register.Lanes
+	lanes, unpledged             register.Lanes
 	words                        *agreement.Words
 	now, networkTime, freshUntil time.Duration
 	// waited is how long ago the request came.
@@ -72,21 +72,36 @@ func (v view) latest(q Query) *auction.Bid {
 	if q.Firm {
 		v.lanes = nil
 	} else if q.Passed {
-		raised := q.Held != nil && v.isRaisedByPledge(q.Held)
-		v.lanes = slices.DeleteFunc(slices.Clone(v.lanes), func(lane *register.Register) bool {
-			bid := lane.Winner(v.networkTime, v.now).Bid
-			return bid != nil && bid.Pledged
-		})
-		if best := v.latest(Query{}); raised && best != nil && q.Held.Beats(&best.Rank) {
+		best := v.bestPassed(v.unpledged)
+		if best != nil && q.Held != nil && q.Held.Beats(&best.Rank) && (best.Rank.Builder != q.Held.Builder || !best.Replaceable()) && v.isMatchedByPledge(q.Held) {
 			return nil
 		}
+		return best
 	}
 	return v.lanes.Winner(v.key, v.register, v.networkTime, v.now)
 }
 
-func (v view) isRaisedByPledge(held *auction.Rank) bool {
+// bestPassed lets a bid stand while its replacement is only pledged, since that has had no answer yet. A rival that beats the pledge goes first.
+func (v view) bestPassed(lanes register.Lanes) *auction.Bid {
+	best := lanes.Winner(v.key, v.register, v.networkTime, v.now)
+	if !best.Replaceable() {
+		return best
+	}
+	newest := v.lanes.Of(best.Rank.Builder).Winner(v.networkTime, v.now).Bid
+	if !best.Pledged && (newest == nil || !best.Rank.Beats(&newest.Rank)) {
+		return best
+	}
+	own := lanes.Of(best.Rank.Builder)
+	rival := v.bestPassed(slices.DeleteFunc(slices.Clone(lanes), func(lane *register.Register) bool { return lane == own }))
+	if best.Pledged || register.Compare(rival, newest) > 0 {
+		return rival
+	}
+	return best
+}
+
+func (v view) isMatchedByPledge(held *auction.Rank) bool {
 	next := v.lanes.Of(held.Builder).Winner(v.networkTime, v.now).Bid
-	return next != nil && next.Pledged && !next.IsCut() && !held.Beats(&next.Rank)
+	return next != nil && next.Pledged && !next.IsCut() && next.Rank.Value.Big().Cmp(register.SlightlyBelow(held.Value)) >= 0
 }
 
 // mayKeep reports whether a query that has no date may still get the bid, if any, whose note it has waited for.
@@ -124,7 +139,7 @@ func (s *Server) nameWinner(r *request, key auction.Key, held *register.Register
 	h := s.host
 	var bid *auction.Bid
 	var refusal *auction.Refusal
-	v := view{key, held, s.window.Lanes(key), s.gossip.Visibility.Words(), h.Now, h.NetworkTime, freshUntil, h.Now - r.askedAt + r.Age, s.gossip.FreshAsOf, s.Notes}
+	v := view{key, held, s.window.Lanes(key), s.window.Unpledged(key), s.gossip.Visibility.Words(), h.Now, h.NetworkTime, freshUntil, h.Now - r.askedAt + r.Age, s.gossip.FreshAsOf, s.Notes}
 	if r.Moment != nil {
 		bid, refusal = v.winner(*r.Moment)
 	} else {

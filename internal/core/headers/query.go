@@ -20,7 +20,7 @@ type Query struct {
 	Firm bool
 	// Passed, with no Moment, asks for the best bid that is not pledged.
 	Passed bool
-	// Held, with Passed, is the bid that the asker has. It is given no lower one just because that builder has raised on collateral.
+	// Held, with Passed, is the bid that the asker has. It is given no lower one just because that builder has pledged about as much, or more.
 	Held *auction.Rank
 	// ParentRoot is set if the proposer has named the beacon block that it builds on. RootOf then reads an auction's.
 	ParentRoot *auction.Hash

@@ -20,11 +20,11 @@ type Snapshot struct {
 }
 
 type servable struct {
-	key        auction.Key
-	opening    *auction.Opening
-	register   register.Register
-	lanes      register.Lanes
-	freshUntil time.Duration
+	key              auction.Key
+	opening          *auction.Opening
+	register         register.Register
+	lanes, unpledged register.Lanes
+	freshUntil       time.Duration
 	// lastCall is network time.
 	lastCall    time.Duration
 	deliverable bool
@@ -40,7 +40,7 @@ func (s *Server) Snapshot() *Snapshot {
 			continue
 		}
 		if choice := s.gossip.Choose(a.Key); choice.Auction == a && s.whyNotServe(a.Key.Slot, choice) == nil {
-			snapshot.auctions = append(snapshot.auctions, servable{a.Key, a.Opening, a.Register.Clone(), a.Lanes(), choice.FreshUntil, lastCall, s.whyNotDeliver(a.Key.Slot) == nil})
+			snapshot.auctions = append(snapshot.auctions, servable{a.Key, a.Opening, a.Register.Clone(), a.Lanes(), s.window.Unpledged(a.Key), choice.FreshUntil, lastCall, s.whyNotDeliver(a.Key.Slot) == nil})
 		}
 	}
 	return snapshot
@@ -68,7 +68,7 @@ func (s *Snapshot) Winner(q Query, now time.Duration) (bid *auction.Bid, answere
 	for i := range s.auctions {
 		if a := &s.auctions[i]; a.key.Bare() == q.Key.Bare() && s.open(a, now) && (a.deliverable || !q.ToSign) && q.mismatch(a.opening) == nil {
 			var refusal *auction.Refusal
-			if v := (view{a.key, &a.register, a.lanes, s.words, now, networkTime, a.freshUntil, 0, nil, nil}); q.Moment == nil {
+			if v := (view{a.key, &a.register, a.lanes, a.unpledged, s.words, now, networkTime, a.freshUntil, 0, nil, nil}); q.Moment == nil {
 				bid = v.latest(q)
 			} else {
 				bid, refusal = v.winner(*q.Moment)

@@ -1,13 +1,13 @@
 package lanes
 
 import (
-	"math/big"
 	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -23,9 +23,6 @@ const (
 	storedPatience = 300 * time.Millisecond
 	// lastPatience is that time for the replacement of a bid that is spared.
 	lastPatience = 2 * time.Second
-
-	// A fall is slight if it is at most one part in slightFall.
-	slightFall = 50
 
 	reviewBeat = 10 * time.Millisecond
 	// retrySlack is how much longer than the links explain a round may take, and roundLimit when it is given up.
@@ -96,8 +93,7 @@ func (k *Keeper) spares(l *lane, bid *auction.Bid) bool {
 
 // staysFarBelow reports whether a builder has done so for as long as any lower offer is given. A busy one's values dip now and then.
 func (k *Keeper) staysFarBelow(l *lane, bid *auction.Bid) bool {
-	value := bid.Rank.Value.Big()
-	least := value.Sub(value, new(big.Int).Div(value, big.NewInt(slightFall)))
+	least := register.SlightlyBelow(bid.Rank.Value)
 	for _, r := range slices.Backward(l.owed) {
 		if r.Sequence <= bid.Sequence || r.Rank.Value.Big().Cmp(least) >= 0 {
 			break
@@ -114,7 +110,7 @@ func (k *Keeper) overdue(l *lane) (sequence uint64) {
 	if first < 0 {
 		return 0
 	}
-	top := k.window.Lanes(l.key).Of(l.latest.Rank.Builder).Top()
+	top := k.window.Unpledged(l.key).Of(l.latest.Rank.Builder).Top()
 	passed := func(r *replacement) bool { return top != nil && r.Sequence <= top.Sequence }
 	waited := k.Now - l.owed[first].arrived
 	if waited < storedPatience || waited < longPatience && !passed(l.owed[first]) {
@@ -169,8 +165,10 @@ func (k *Keeper) cut(step *auction.Bid) *round {
 	key, builder := step.Key, step.Rank.Builder
 	cut := message.Cut{Builder: builder, Sequence: step.Sequence, Pledged: step.Pledged, VisibleAt: k.node.CutStamp()}
 	// It must leave no gap before a later bid that is stored already.
-	if at, found := k.window.Lanes(key).Of(builder).Reaches(step); found {
-		cut.VisibleAt = max(cut.VisibleAt, at)
+	for _, lanes := range []register.Lanes{k.window.Lanes(key), k.window.Unpledged(key)} {
+		if at, found := lanes.Of(builder).Reaches(step); found {
+			cut.VisibleAt = max(cut.VisibleAt, at)
+		}
 	}
 	at := slices.IndexFunc(k.rounds, func(r *round) bool { return r.Key == key && r.votes == nil })
 	if at < 0 {

@@ -93,8 +93,8 @@ func (k *Keeper) Stored(bid *auction.Bid) {
 }
 
 func (k *Keeper) mark(m *message.Lowered) {
-	if stored := k.window.Lanes(m.Key); len(stored) > 0 {
-		k.window.Parent(m.Key).Lanes = stored.Lower(m.Sequence, &m.Lowering)
+	if len(k.window.Lanes(m.Key)) > 0 {
+		k.window.Parent(m.Key).Change(func(ls register.Lanes) register.Lanes { return ls.Lower(m.Sequence, &m.Lowering) })
 		k.WakeAt(k.Now + max(m.From-k.NetworkTime, 0))
 	}
 }

@@ -44,4 +44,6 @@ type KnownLanes struct {
 	Tops []register.LaneName
 	// Digest takes the place of Tops once the slot takes no bids.
 	Digest *auction.Hash
+	// Unpledged has, for each top that is a pledge, the last step that is not.
+	Unpledged []register.LaneName `level:"7"`
 }

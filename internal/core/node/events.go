@@ -84,6 +84,7 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 		n.delivery.Published(e.Publish, e.Verdict, e.Detail)
 
 	case Resume:
+		n.Level = e.Level
 		n.gossip.Resume(e.Checkpoint)
 		n.recovery.Resume(e.Checkpoint.VouchesFrom)
 	case Waived:
@@ -245,7 +246,10 @@ func (e Examined) AskedBy() roster.Fingerprint { return e.Examine.Roster }
 // Recovery and membership.
 
 // Resume is the last checkpoint of the run before. It comes before any other event.
-type Resume struct{ Checkpoint *message.State }
+type Resume struct {
+	Checkpoint *message.State
+	Level      level.Level
+}
 
 // Waived is an operator's word that some voters are gone for good.
 type Waived struct{ Gone []roster.RelayID }

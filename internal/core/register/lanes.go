@@ -113,6 +113,26 @@ func (ls Lanes) Summarize() []LaneName {
 	return names
 }
 
+// Under returns the lanes whose tops are behind those of others.
+func (ls Lanes) Under(others Lanes) (under Lanes) {
+	for _, lane := range ls {
+		if top := lane.Top(); others.Of(top.Rank.Builder).Top().CompareInLane(top) > 0 {
+			under = append(under, lane)
+		}
+	}
+	return under
+}
+
+// SummarizeUnder describes the lanes as far as they are behind others.
+func (ls Lanes) SummarizeUnder(others Lanes) (names []LaneName) {
+	for _, other := range others {
+		if builder := other.Top().Rank.Builder; ls.Of(builder).Top() == nil {
+			names = append(names, LaneName{Builder: fold(builder[:])})
+		}
+	}
+	return append(names, ls.Under(others).Summarize()...)
+}
+
 // Digest is the same for lanes that have the same tops.
 func (ls Lanes) Digest() (digest auction.Hash) {
 	hash := sha256.New()
@@ -126,7 +146,7 @@ func (ls Lanes) Digest() (digest auction.Hash) {
 	return auction.Hash(hash.Sum(nil))
 }
 
-// MissingFrom returns the steps that the summarized lanes may lack.
+// MissingFrom returns the steps that the summarized lanes may lack. Of two names for a lane, the first counts.
 func (ls Lanes) MissingFrom(tops []LaneName, depth Depth) (missing []Step) {
 	for _, lane := range ls {
 		var theirs LaneName
@@ -147,7 +167,7 @@ func (top LaneName) lacks(step Step) bool {
 	theirs := auction.Bid{Sequence: top.Sequence, Pledged: top.Pledged}
 	copy(theirs.ID[:], top.ID[:])
 	switch inLane := step.Bid.CompareInLane(&theirs); {
-	case top == LaneName{}:
+	case top == LaneName{Builder: top.Builder}:
 		return true
 	case inLane != 0:
 		return inLane > 0

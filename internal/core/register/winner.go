@@ -1,6 +1,7 @@
 package register
 
 import (
+	"math/big"
 	"slices"
 	"time"
 
@@ -11,6 +12,12 @@ import (
 type Lowering struct {
 	To   auction.Rank
 	From time.Duration
+}
+
+// SlightlyBelow returns the least value that is only a slight fall from another: 2% less.
+func SlightlyBelow(v auction.Value) *big.Int {
+	value := v.Big()
+	return value.Sub(value, new(big.Int).Div(value, big.NewInt(50)))
 }
 
 // Lower returns the lanes with a lowering noted on its builder's steps of a sequence. Of several, the earliest counts.

@@ -12,6 +12,8 @@ import (
 type Parent struct {
 	Key   auction.Key
 	Lanes register.Lanes
+	// Unpledged are the lanes as they would be had no bid been pledged. Before level.Mended they are the same as Lanes.
+	Unpledged register.Lanes
 
 	digested register.Lanes
 	digest   auction.Hash
@@ -19,10 +21,15 @@ type Parent struct {
 
 // Digest returns that of the lanes.
 func (p *Parent) Digest() auction.Hash {
-	if !slices.Equal(p.digested, p.Lanes) {
-		p.digested, p.digest = p.Lanes, p.Lanes.Digest()
+	if all := append(slices.Clip(p.Lanes), p.Unpledged.Under(p.Lanes)...); !slices.Equal(p.digested, all) {
+		p.digested, p.digest = all, all.Digest()
 	}
 	return p.digest
+}
+
+// Change does the same to both sets of lanes.
+func (p *Parent) Change(change func(register.Lanes) register.Lanes) {
+	p.Lanes, p.Unpledged = change(p.Lanes), change(p.Unpledged)
 }
 
 // Parents returns those of every auction and cut in the window.
@@ -53,15 +60,27 @@ func (w *Window) Lanes(key auction.Key) register.Lanes {
 	return nil
 }
 
+// Unpledged is Lanes without the pledges.
+func (w *Window) Unpledged(key auction.Key) register.Lanes {
+	if p := w.findParent(key); p != nil {
+		return p.Unpledged
+	}
+	return nil
+}
+
 // Lanes returns the replaceable bids on the auction's parent.
 func (a *Auction) Lanes() register.Lanes { return a.parent.Lanes }
 
 // RegisterOf returns the firm register for a firm bid, and otherwise its builder's lane.
+// No pledge stands in for a bid that has passed, so a vote for that bid ends the earlier ones in streams too.
 func (a *Auction) RegisterOf(bid *auction.Bid) *register.Register {
-	if !bid.Replaceable() {
+	switch {
+	case !bid.Replaceable():
 		return &a.Register
+	case bid.Pledged:
+		return a.Lanes().Of(bid.Rank.Builder)
 	}
-	return a.Lanes().Of(bid.Rank.Builder)
+	return a.parent.Unpledged.Of(bid.Rank.Builder)
 }
 
 // Has reports whether a bid is stored, or one that takes its place for good.

@@ -231,8 +231,8 @@ func (w *world) checkWithdrawn(p *process, q headers.Query, served *bid) {
 		date = *q.Moment
 	}
 	switch since := date - withdrawnBy; {
-	case q.Firm:
-		w.violate(Withdrawn, "%v gave %v as a firm bid", p, served)
+	case q.Firm || q.Passed:
+		w.violate(Withdrawn, "%v gave %v as a bid that has passed", p, served)
 	case q.Moment != nil && !w.keepsTimeSince(min(failedAt, since)):
 	case failedAt <= date-staleLimit && served.sequence == served.pledge.sequence:
 		w.violate(Withdrawn, "%v served %v, %v after its builder heard that it had failed", p, served, date-failedAt)

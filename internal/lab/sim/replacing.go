@@ -117,6 +117,9 @@ func (w *world) noteReplacement(p *process, b *bid, sequence uint64, a host.Answ
 	date := w.now + staleLimit
 	for _, r := range w.relays {
 		w.at(date, func() { w.askHeader(r, b.Key, nil, nil) })
+		if len(w.pledging.lodged) > 0 {
+			w.at(date, func() { w.query(r, headers.Query{Key: b.Key, Passed: true}, nil) })
+		}
 		w.at(date-w.upTo(50*ms), func() { w.askHeader(r, b.Key, &date, nil) })
 	}
 }

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+)
+
+// stream looks at every relay as a bid stream does, and returns the values that each would send.
+func (s story) stream(key auction.Key, length time.Duration) map[*relay][]uint64 {
+	sent, held := map[*relay][]uint64{}, map[*relay]*auction.Rank{}
+	for end := s.now + length; s.now < end; s.runFor(10 * ms) {
+		for _, r := range s.relays {
+			s.query(r, headers.Query{Key: key, Passed: true, Held: held[r]}, func(a host.Answer) {
+				if a.Bid != nil {
+					held[r] = &a.Bid.Rank
+					sent[r] = slices.Compact(append(sent[r], a.Bid.Rank.Value.Big().Uint64()))
+				}
+			})
+		}
+	}
+	return sent
+}
+
+// tellOfAPledger begins with that builder's bid of 50, which has passed, over a firm one of 5.
+func tellOfAPledger(t *testing.T, script func(story, auction.Key)) {
+	tellOfCollateral(t, func(s story) {
+		s.gloasFrom = 1
+		key := s.open(1)
+		s.save(key, 5, euWest)
+		s.settleOn(key, s.store(key, 50, secured, s.follower(usEast)))
+		script(s, key)
+	})
+}
+
+func TestStreamsFollowABuilderThatReplacesFasterThanItIsSimulated(t *testing.T) {
+	for _, simulation := range []time.Duration{200 * ms, 500 * ms} {
+		for _, step := range []int{1, -1} {
+			t.Run(fmt.Sprint(simulation, step), func(t *testing.T) {
+				tellOfAPledger(t, func(s story, key auction.Key) {
+					s.lodge(secured, 2000)
+					s.settleOn(key, s.store(key, 1000, secured, s.follower(usEast)))
+					s.simulation = simulation
+					for i := range 20 {
+						s.after(time.Duration(i)*100*ms, func() {
+							s.offer(s.sequence(s.newBid(key, uint64(1000+step*(i+1)), secured)), s.follower(usEast))
+						})
+					}
+					sent := s.stream(key, 2*time.Second)
+					for _, r := range s.relays {
+						// A lowered bid is cut at once, and so may be gone before it has passed.
+						require.True(t, step < 0 || len(sent[r]) > 5, "%v sent %v", r, sent[r])
+						require.NotContains(t, sent[r], uint64(5), r)
+					}
+				})
+			})
+		}
+	}
+}
+
+// The relay misses a bid that passes. It has the later pledge already, so its lane's top shows no gap.
+func TestAStreamDropsAReplacedBidThoughAPledgeHidesItsReplacement(t *testing.T) {
+	tellOfAPledger(t, func(s story, key auction.Key) {
+		entry, away := s.follower(usEast), s.follower(tokyo)
+		next, last := s.sequence(s.newBid(key, 55, secured)), s.sequence(s.newBid(key, 60, secured))
+		s.simulation = 500 * ms
+		s.offer(next, entry)
+		s.runFor(150 * ms)
+		last.flaw = hangs
+		s.offer(last, entry)
+		s.runWhile(func() bool { return s.ledger.find(away.process.leading[key]) != last })
+		s.partition(only(away), 600*ms)
+		require.Subset(t, s.stream(key, 2*time.Second)[entry], []uint64{50, 55})
+	})
+}
