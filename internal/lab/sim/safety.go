@@ -242,6 +242,9 @@ func (w *world) checkHeader(p *process, q headers.Query, a host.Answer) {
 		}
 		return
 	}
+	if q.Held != nil && a.Bid == nil {
+		return // a stream sends nothing
+	}
 	if q.ToSign && a.Bid != nil {
 		w.checkDeliverable(p, key.Slot)
 	}

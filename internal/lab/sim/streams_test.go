@@ -13,13 +13,16 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
 
-// stream looks at every relay as a bid stream does, and returns the values that each would send.
+// stream looks at every relay as a bid stream does, and returns the values that each would send. None may step down to a builder that does not lead.
 func (s story) stream(key auction.Key, length time.Duration) map[*relay][]uint64 {
 	sent, held := map[*relay][]uint64{}, map[*relay]*auction.Rank{}
 	for end := s.now + length; s.now < end; s.runFor(10 * ms) {
 		for _, r := range s.relays {
 			s.query(r, headers.Query{Key: key, Passed: true, Held: held[r]}, func(a host.Answer) {
 				if a.Bid != nil {
+					winner, sure := r.process.snapshot.Winner(headers.Query{Key: key}, r.clocks().Mono)
+					stepsDown := held[r] != nil && held[r].Beats(&a.Bid.Rank)
+					require.False(s.t, sure && stepsDown && winner.Rank.Builder != a.Bid.Rank.Builder, "%v dips after %v", r, sent[r])
 					held[r] = &a.Bid.Rank
 					sent[r] = slices.Compact(append(sent[r], a.Bid.Rank.Value.Big().Uint64()))
 				}
@@ -57,7 +60,6 @@ func TestStreamsFollowABuilderThatReplacesFasterThanItIsSimulated(t *testing.T) 
 					for _, r := range s.relays {
 						// A lowered bid is cut at once, and so may be gone before it has passed.
 						require.True(t, step < 0 || len(sent[r]) > 5, "%v sent %v", r, sent[r])
-						require.NotContains(t, sent[r], uint64(5), r)
 					}
 				})
 			})
@@ -67,16 +69,18 @@ func TestStreamsFollowABuilderThatReplacesFasterThanItIsSimulated(t *testing.T) 
 
 // The relay misses a bid that passes. It has the later pledge already, so its lane's top shows no gap.
 func TestAStreamDropsAReplacedBidThoughAPledgeHidesItsReplacement(t *testing.T) {
-	tellOfAPledger(t, func(s story, key auction.Key) {
-		entry, away := s.follower(usEast), s.follower(tokyo)
-		next, last := s.sequence(s.newBid(key, 55, secured)), s.sequence(s.newBid(key, 60, secured))
-		s.simulation = 500 * ms
-		s.offer(next, entry)
-		s.runFor(150 * ms)
-		last.flaw = hangs
-		s.offer(last, entry)
-		s.runWhile(func() bool { return s.ledger.find(away.process.leading[key]) != last })
-		s.partition(only(away), 600*ms)
-		require.Subset(t, s.stream(key, 2*time.Second)[entry], []uint64{50, 55})
-	})
+	for leavesAt := 20 * ms; leavesAt < 200*ms; leavesAt += 40 * ms {
+		tellOfThree(t, func(s story) {
+			key, entry := s.open(1), s.relays[1]
+			s.settleOn(key, s.store(key, 50, secured, entry))
+			next, last := s.sequence(s.newBid(key, 55, secured)), s.sequence(s.newBid(key, 60, secured))
+			s.simulation, last.flaw = 300*ms, hangs
+			s.offer(next, entry)
+			s.runFor(100 * ms)
+			s.offer(last, entry)
+			s.runFor(leavesAt)
+			s.partition(only(s.relays[3]), 400*ms)
+			require.Contains(t, s.stream(key, time.Second)[entry], uint64(55))
+		})
+	}
 }
