@@ -92,7 +92,6 @@ func (r *Relay) perform(effect host.Effect) {
 		r.metrics.WaitedForProof(e.For, e.Proved)
 	case headers.Leading:
 		r.timeVisible(e.Bid)
-		r.leaders.byParent.Store(e.Bid.Key.Bare(), e.Bid)
 		r.ingest.TopChanged(e.Bid)
 		r.slots.Leading(e.Bid)
 		if !e.Bid.Pledged { // it beats nothing for good
@@ -100,7 +99,6 @@ func (r *Relay) perform(effect host.Effect) {
 			r.simulations.Leading(e.Bid)
 		}
 	case headers.Vacant:
-		r.leaders.byParent.Delete(e.Key.Bare())
 		r.ingest.TopVacated(e.Key)
 		r.verdicts.Vacated(e.Key)
 	case delivery.Delivered:

@@ -42,7 +42,7 @@ func (r *Relay) header(ctx context.Context, q headers.Query) (*eth.SignedBuilder
 		return nil, err
 	}
 	winner := headers.Winner{Proposer: header.Trace.Proposer, ParentRoot: header.ParentRoot}
-	if err := cmp.Or(asError(r.whyNotSell(bid)), asError(q.Vet(winner)), r.treasury.WhyNotSign(bid.Key, header), r.checkWishes(bid.Key, header)); err != nil {
+	if err := cmp.Or(asError(r.grounds(*bid).WhyNotSell(bid)), asError(q.Vet(winner)), r.treasury.WhyNotSign(bid.Key, header), r.checkWishes(bid.Key, header)); err != nil {
 		return nil, err
 	}
 	if h := &r.headers; h.lastServed.Swap(bid) != bid {

@@ -102,7 +102,7 @@ type Relay struct {
 	auctions *terms.Auctions
 	headers  servedHeaders
 	suspects suspects
-	leaders  leaders
+	payments atomic.Pointer[payments]
 	prepared prepared
 	onChain  *onchain.Identity
 	treasury *onchain.Treasury
@@ -170,7 +170,7 @@ func (r *Relay) run(ctx context.Context) error {
 func (r *Relay) loops() []func(context.Context) {
 	return []func(context.Context){
 		r.beacon.FollowVotes, r.shareDuties, r.tendDisk, r.repairer.Run, r.monitor.Run, r.watchForHangs, r.linkTimer.Run, r.logRosters, r.awaitVerdict,
-		r.registry.Run, r.preferences.Run, r.stakeBook.Run, r.builders.Run, r.ledger.Run, r.storyKeeper.Run, r.gossipBids, r.judgeLeaders, r.fixTermsAhead,
+		r.registry.Run, r.preferences.Run, r.stakeBook.Run, r.builders.Run, r.ledger.Run, r.storyKeeper.Run, r.gossipBids, r.judgePayments, r.fixTermsAhead,
 		func(ctx context.Context) { r.driver.run(ctx, r.beacon.CatchUp) },
 		func(ctx context.Context) { r.beacon.Follow(ctx, r.observe) },
 		func(ctx context.Context) {

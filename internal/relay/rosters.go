@@ -52,7 +52,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 			Covers:          r.covers,
 			Lodged:          r.lodged,
 			Liens:           r.liens,
-			Barred:          r.barred,
+			Grounds:         r.groundsOnceStarted,
 			HasBuilderKey:   func() bool { return r.rosterFile.Load().CheckBuilderKey(r.setup.BuilderKey) == nil },
 			BytesPerSecond:  r.setup.Relay.BulkMbit * 1_000_000 / 8 / bulkShare,
 			Seed:            rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret

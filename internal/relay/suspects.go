@@ -27,12 +27,17 @@ func (r *Relay) heard(n notices.Notice) {
 	r.slots.Unimported(s.Slot, len(s.Suspects) > 0)
 }
 
-func (r *Relay) whyNotSell(bid *auction.Bid) *auction.Refusal {
-	return delivery.WhyNotSell(bid, r.builders.Standing(bid.Rank.Builder), r.suspects.of(bid.Key.Slot-1).Load(), r.leaders.whyUnpayable(bid))
+func (r *Relay) grounds(bid auction.Bid) delivery.Grounds {
+	return delivery.Grounds{Builder: r.builders.Standing(bid.Rank.Builder), LastSlot: r.suspects.of(bid.Key.Slot - 1).Load(), Payment: r.knownPayment(bid)}
 }
 
-// barred picks the bids that voters cut.
-func (r *Relay) barred(bid *auction.Bid) bool { return r.started.Load() && r.whyNotSell(bid) != nil }
+// groundsOnceStarted is for the nodes, which run before the tables are open.
+func (r *Relay) groundsOnceStarted(bid auction.Bid) delivery.Grounds {
+	if !r.started.Load() {
+		return delivery.Grounds{}
+	}
+	return r.grounds(bid)
+}
 
 func (r *Relay) examine(job delivery.Examine) {
 	r.beacon.Examine(job.Slot, job.Root, job.Final, func(verdict auction.Verdict) {

@@ -4,20 +4,19 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/records/quorum"
 )
 
-const judgeLeadersEvery = 50 * time.Millisecond
+const judgePaymentsEvery = 50 * time.Millisecond
 
 // branch names the block on which a slot's duties depend.
 type branch struct {
@@ -27,53 +26,61 @@ type branch struct {
 
 var errOtherBranch = errors.New("its duties are another branch's")
 
-// leaders finds the replaceable Gloas winners that can no longer pay their proposers, so that voters cut them.
-// That may take a read of a quorum, and so cannot be done under the protocol's lock.
-type leaders struct {
-	// byParent has an *auction.Bid for each bare key.
-	byParent sync.Map
-	// unpayable is by the bid's ID.
-	unpayable atomic.Pointer[map[auction.Hash]*auction.Refusal]
-}
+// payments is the last judgement of the replaceable Gloas bids, by ID.
+// It may take a read of a quorum, and so cannot be made under the protocol's lock.
+type payments map[auction.Hash]delivery.Payment
 
-func (l *leaders) whyUnpayable(bid *auction.Bid) *auction.Refusal {
-	if found := l.unpayable.Load(); found != nil {
-		return (*found)[bid.ID]
+// knownPayment never waits.
+func (r *Relay) knownPayment(bid auction.Bid) (payment delivery.Payment) {
+	if bid.Header == nil {
+		return payment
 	}
-	return nil
+	if judged := r.payments.Load(); judged != nil {
+		payment = (*judged)[bid.ID]
+	}
+	if book := r.stakeBook.Book(); payment.WhyNot() == nil && book.Stopped() {
+		header, err := eth.ParseHeader(new(bid))
+		payment = delivery.Payment{Staked: err == nil && header.Unsigned().Staked, Stake: book}
+	}
+	return payment
 }
 
-func (r *Relay) judgeLeaders(ctx context.Context) {
-	for range wait.Every(ctx, judgeLeadersEvery) {
-		found := map[auction.Hash]*auction.Refusal{}
-		for key, leader := range r.leaders.byParent.Range {
-			if bid, _ := leader.(*auction.Bid); bid.Replaceable() && r.network.InGloas(bid.Key.Slot) && bid.Key.Slot >= r.network.SlotAt(r.networkTime()) {
-				found[bid.ID] = asRefusal(r.checkPayment(ctx, bid))
-			} else {
-				r.leaders.byParent.CompareAndDelete(key, leader)
+func (r *Relay) judgePayments(ctx context.Context) {
+	for range wait.Every(ctx, judgePaymentsEvery) {
+		found, agreed := payments{}, map[auction.Slot]bool{}
+		for bid := range r.headers.snapshot.Load().Replaceable() {
+			slot := bid.Key.Slot
+			if _, judged := found[bid.ID]; judged || !r.network.InGloas(slot) {
+				continue
 			}
+			payment := r.paymentOf(bid)
+			if _, asked := agreed[slot]; !asked && payment.WhyNot() != nil {
+				agreed[slot] = r.quorumAgrees(ctx, slot)
+				payment = r.paymentOf(bid)
+			}
+			payment.Confirmed = agreed[slot]
+			found[bid.ID] = payment
 		}
-		r.leaders.unpayable.Store(&found)
+		r.payments.Store(&found)
 	}
 }
 
-// checkPayment leaves out the doubts that may be this relay's alone, such as those of its roster file or its own beacon nodes.
-func (r *Relay) checkPayment(ctx context.Context, bid *auction.Bid) error {
+func (r *Relay) paymentOf(bid *auction.Bid) delivery.Payment {
 	header, err := eth.ParseHeader(bid)
 	if err != nil {
-		return err
+		return delivery.Payment{} // it cannot be signed either
 	}
+	offer := header.Unsigned()
+	return delivery.Payment{Staked: offer.Staked, Stake: r.stakeBook.Book(), OtherWishes: asRefusal(r.checkWishes(bid.Key, offer))}
+}
+
+// quorumAgrees brings the stake's book up to date, and reports whether a quorum is on this relay's branch.
+func (r *Relay) quorumAgrees(ctx context.Context, slot auction.Slot) bool {
 	ctx, cancel := context.WithTimeout(ctx, dutiesLimit)
 	defer cancel()
-	offer, book := header.Unsigned(), r.stakeBook
-	if offer.Staked && book.Book().Stopped() && book.ConfirmBook(ctx, 0) == nil && book.Book().Stopped() {
-		return auction.Refuse(auction.Unavailable, "the best bid is being withdrawn, as the stake has stopped")
-	}
-	own := branch{bid.Key.Slot, r.beacon.DependentRoot(bid.Key.Slot)}
-	if err := r.checkWishes(bid.Key, offer); err != nil && own.Root == r.beacon.DependentRoot(own.Slot) && own.hasQuorum(ctx, r.calls, book.Roster(), r.setup.Self.ID) {
-		return err
-	}
-	return nil
+	own, book := branch{slot, r.beacon.DependentRoot(slot)}, make(chan error, 1)
+	go func() { book <- r.stakeBook.ConfirmBook(ctx, 0) }()
+	return own.hasQuorum(ctx, r.calls, r.stakeBook.Roster(), r.setup.Self.ID) && <-book == nil && own.Root == r.beacon.DependentRoot(slot)
 }
 
 func (b branch) hasQuorum(ctx context.Context, peers rpc.Peers, members *roster.Roster, self roster.RelayID) bool {

@@ -59,6 +59,8 @@ type Config struct {
 	Claimed func(auction.Key) bool
 	// PledgeFailed answers for a pledged bid that has not passed.
 	PledgeFailed func(host.RequestID, *auction.Bid, *auction.Refusal)
+	// WhyNotTake, if set, says why a bid could not be sold.
+	WhyNotTake func(auction.Bid) *auction.Refusal
 	// CloseAt, if set, is how long after its slot starts an auction takes bids.
 	CloseAt *time.Duration
 }

@@ -34,6 +34,10 @@ var (
 
 // Offer takes in a builder's bid, of which nothing has been checked yet.
 func (a *Admission) Offer(offer Offer) {
+	if refusal := a.whyNotTake(&auction.Bid{Key: offer.Key, Rank: offer.Rank}); refusal != nil {
+		a.Refuse(offer.Request, refusal)
+		return
+	}
 	a.Counts.Offers++
 	if offer.Sequence != 0 {
 		if refusal := a.replace(&offer); refusal != nil {
@@ -42,6 +46,13 @@ func (a *Admission) Offer(offer Offer) {
 		}
 	}
 	a.take(offer, a.Now)
+}
+
+func (a *Admission) whyNotTake(bid *auction.Bid) *auction.Refusal {
+	if a.config.WhyNotTake == nil {
+		return nil
+	}
+	return a.config.WhyNotTake(*bid)
 }
 
 func (a *Admission) take(offer Offer, arrived time.Duration) {

@@ -220,7 +220,14 @@ func (a *Admission) settle(w *waiting, refusal *auction.Refusal, work time.Durat
 	a.free(w, sender.failures == 0)
 }
 
+// replicate judges a bid once more, since a firm one that cannot be sold would leave its proposer with no header.
 func (a *Admission) replicate(w *waiting) {
+	if refusal := a.whyNotTake(w.upload.Bid); refusal != nil {
+		a.config.Replicator.Withdraw(w.upload.Bid)
+		a.tellScheduler(&message.Sent{Key: w.Key, Rank: w.Rank, Done: true, Returned: true})
+		a.refuse(refusal, w)
+		return
+	}
 	if w.account.class == stranger {
 		w.upload.StrangersBytes = w.upload.NewBytes + w.upload.Pieces*listingBytes + launchBytes
 		a.strangersDisk.charge(a.Now, diskTime(w.upload.StrangersBytes))

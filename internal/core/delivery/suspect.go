@@ -1,14 +1,12 @@
 package delivery
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/notices"
-	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
 // A builder is suspect from when a quorum's nodes lack its payload until any node imports it. Its bids for the next slot
@@ -32,17 +30,6 @@ func (s *Suspicion) Bars(key auction.Key, builder auction.PublicKey) *auction.Re
 		return unproved
 	}
 	return nil
-}
-
-// WhyNotSell is the rule for a bid that is stored already. Headers are refused by it, and bids that are not firm are cut by it.
-// unpayable is set if the bid rests on a stake that has stopped, or on preferences that are not its proposer's.
-func WhyNotSell(bid *auction.Bid, builder trust.Standing, lastSlot *Suspicion, unpayable *auction.Refusal) *auction.Refusal {
-	return cmp.Or(builder.Serve(bid), lastSlot.Bars(bid.Key, bid.Rank.Builder), unpayable)
-}
-
-// WhyNotBid says why a builder may not bid in an auction just now, if it may not.
-func (d *Deliverer) WhyNotBid(key auction.Key, builder auction.PublicKey) *auction.Refusal {
-	return new(SuspicionOn(d.Notices, key.Slot-1)).Bars(key, builder)
 }
 
 // finding is the record of a notice for the slot after a suspect's. Notices reach the

@@ -70,6 +70,10 @@ func TestABuilderIsBlamedOnlyIfAQuorumsNodesLackItsPayloadAsTheSlotEnds(t *testi
 	}
 }
 
+func (b *bench) whyNotTake(key auction.Key, builder auction.PublicKey) *auction.Refusal {
+	return Grounds{LastSlot: new(SuspicionOn(b.Notices, key.Slot-1))}.WhyNotTake(&auction.Bid{Key: key, Rank: auction.Rank{Builder: builder}})
+}
+
 func TestASuspectBuilderMayBidOnlyOnItsOwnBlock(t *testing.T) {
 	for _, ending := range []auction.Verdict{auction.Held, auction.Rejected} {
 		voter, follower := suspecting(), newBench()
@@ -77,16 +81,16 @@ func TestASuspectBuilderMayBidOnlyOnItsOwnBlock(t *testing.T) {
 		rank, beside := bidOf(1).Rank, auction.Key{Slot: key.Slot + 1, Parent: auction.Hash{7}}
 		gossip()
 		for _, b := range []*bench{voter, follower} {
-			require.Equal(t, unproved, b.WhyNotBid(beside, rank.Builder))
+			require.Equal(t, unproved, b.whyNotTake(beside, rank.Builder))
 			require.Len(t, emitted[notices.Heard](b), 1)
-			require.Nil(t, b.WhyNotBid(beside, auction.PublicKey{1}))
-			require.Nil(t, b.WhyNotBid(auction.Key{Slot: beside.Slot, Parent: rank.BlockHash}, rank.Builder))
-			require.Nil(t, b.WhyNotBid(auction.Key{Slot: beside.Slot + 1, Parent: beside.Parent}, rank.Builder))
+			require.Nil(t, b.whyNotTake(beside, auction.PublicKey{1}))
+			require.Nil(t, b.whyNotTake(auction.Key{Slot: beside.Slot, Parent: rank.BlockHash}, rank.Builder))
+			require.Nil(t, b.whyNotTake(auction.Key{Slot: beside.Slot + 1, Parent: beside.Parent}, rank.Builder))
 		}
 		voter.testify(ending, 8)
 		gossip()
 		for _, b := range []*bench{voter, follower} {
-			require.Nil(t, b.WhyNotBid(beside, rank.Builder))
+			require.Nil(t, b.whyNotTake(beside, rank.Builder))
 			require.Len(t, emitted[notices.Heard](b), 2)
 		}
 	}

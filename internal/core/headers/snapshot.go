@@ -1,6 +1,8 @@
 package headers
 
 import (
+	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -56,6 +58,21 @@ func (s *Snapshot) open(a *servable, now time.Duration) bool {
 // Serves reports whether a proposer would be given an auction's winner.
 func (s *Snapshot) Serves(key auction.Key, now time.Duration) bool {
 	return s != nil && slices.ContainsFunc(s.auctions, func(a servable) bool { return a.key == key && s.open(&a, now) })
+}
+
+// Replaceable yields every such bid that is on sale or passed over, some of them twice.
+func (s *Snapshot) Replaceable() iter.Seq[*auction.Bid] {
+	return func(yield func(*auction.Bid) bool) {
+		for _, a := range cmp.Or(s, new(Snapshot)).auctions {
+			for _, lane := range slices.Concat(a.lanes, a.unpledged) {
+				for _, step := range lane.Steps() {
+					if !step.Bid.IsCut() && !yield(step.Bid) {
+						return
+					}
+				}
+			}
+		}
+	}
 }
 
 // Winner answers a query if it can, with nil for no bid, and otherwise may return the likely winner.

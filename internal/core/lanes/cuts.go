@@ -44,6 +44,7 @@ func (k *Keeper) Tick() {
 		k.nextReview = k.Now + reviewBeat
 		k.review()
 		k.withdrawBarred()
+		k.passOver()
 	}
 	if slices.ContainsFunc(k.lanes, func(l *lane) bool { return len(l.owed) > 0 }) {
 		k.WakeAt(k.nextReview)
@@ -129,7 +130,7 @@ func (k *Keeper) overdue(l *lane) (sequence uint64) {
 	return sequence
 }
 
-// withdrawBarred cuts the bids that may not be served, so that their proposer gets the next best. Every voter does so, as any may be dead.
+// withdrawBarred cuts the bids that may never be served, so that their proposer gets the next best. Every voter does so, as any may be dead.
 // A cut is for good, so it waits for the decisions that came before the bid: one of them may have ended a ban.
 func (k *Keeper) withdrawBarred() {
 	for _, parent := range k.window.Parents() {
@@ -141,7 +142,7 @@ func (k *Keeper) withdrawBarred() {
 			if _, seen := k.seenAt[top]; !seen {
 				k.seenAt[top] = k.Now
 			}
-			if k.Notices.CompleteAt() >= k.seenAt[top] && k.node.Barred(top) {
+			if k.Notices.CompleteAt() >= k.seenAt[top] && k.node.Withdraws(top) {
 				k.Withdraw(top)
 			}
 		}

@@ -50,8 +50,9 @@ type Node interface {
 	CutStamp() time.Duration
 	// Vote reports whether this relay may vote in a slot, and if so notes that it has.
 	Vote(auction.Slot) bool
-	// Barred reports whether a bid may not be sold.
-	Barred(*auction.Bid) bool
+	// These report whether a bid gives way to the next best for now, or for good.
+	PassesOver(*auction.Bid) bool
+	Withdraws(*auction.Bid) bool
 }
 
 // Offer is a replaceable bid of which only the trace has been read.

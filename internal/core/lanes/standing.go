@@ -44,7 +44,7 @@ func (k *Keeper) standing(key auction.Key) iter.Seq2[*auction.Bid, bool] {
 	return func(yield func(*auction.Bid, bool) bool) {
 		stored := k.window.Lanes(key)
 		for _, lane := range stored {
-			if top := lane.Top(); !top.IsCut() && !yield(top, true) {
+			if top := lane.Top(); !top.IsCut() && !yield(top, !lane.Steps()[len(lane.Steps())-1].PassedOver) {
 				return
 			}
 		}

@@ -92,6 +92,15 @@ func (k *Keeper) Stored(bid *auction.Bid) {
 	}
 }
 
+// passOver marks the bids that may not be sold for now. Voters echo the next best, so relays still agree on each date.
+func (k *Keeper) passOver() {
+	for _, parent := range k.window.Parents() {
+		if !k.TooLate(parent.Key.Slot) {
+			parent.Change(func(ls register.Lanes) register.Lanes { return ls.PassOver(k.node.PassesOver) })
+		}
+	}
+}
+
 func (k *Keeper) mark(m *message.Lowered) {
 	if len(k.window.Lanes(m.Key)) > 0 {
 		k.window.Parent(m.Key).Change(func(ls register.Lanes) register.Lanes { return ls.Lower(m.Sequence, &m.Lowering) })
@@ -112,7 +121,7 @@ func (k *Keeper) isLast(bid *auction.Bid) bool {
 	return !slices.ContainsFunc(a.Lanes(), func(lane *register.Register) bool {
 		top := lane.Steps()[len(lane.Steps())-1]
 		other := top.Bid
-		return other.Key == bid.Key && !other.IsCut() && other.Rank.Builder != bid.Rank.Builder &&
+		return other.Key == bid.Key && !other.IsCut() && !top.PassedOver && other.Rank.Builder != bid.Rank.Builder &&
 			cmp.Or(cmp.Compare(k.threatenedFrom(other), k.loweredFrom(bid)), cmp.Compare(top.VisibleAt, visibleAt)) > 0
 	})
 }

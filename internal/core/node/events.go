@@ -46,11 +46,7 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 		n.outdateCheckpoint()
 
 	case Offer:
-		if refusal := n.delivery.WhyNotBid(e.Key, e.Rank.Builder); refusal != nil {
-			n.Refuse(e.Request, refusal)
-		} else {
-			n.admission.Offer(admission.Offer(e))
-		}
+		n.admission.Offer(admission.Offer(e))
 	case Left:
 		n.admission.Left(e.Request, e.Bytes)
 	case Staged:

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
@@ -18,6 +19,12 @@ func (v forLanes) Vote(slot auction.Slot) bool { return v.n.vote(slot) }
 
 func (v forLanes) TellFollowers(m message.Message) { v.n.gossip.TellFollowers(m) }
 
-func (v forLanes) Barred(bid *auction.Bid) bool {
-	return v.n.config.Barred != nil && v.n.config.Barred(bid)
+func (v forLanes) PassesOver(bid *auction.Bid) bool { return v.n.grounds(bid).PassesOver(bid) }
+func (v forLanes) Withdraws(bid *auction.Bid) bool  { return v.n.grounds(bid).Withdraws(bid) }
+
+func (n *Node) grounds(bid *auction.Bid) delivery.Grounds {
+	if n.config.Grounds == nil {
+		return delivery.Grounds{}
+	}
+	return n.config.Grounds(*bid)
 }

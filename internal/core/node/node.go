@@ -45,8 +45,8 @@ type Config struct {
 	TablesWhole func(*roster.Roster) bool
 	// HasBuilderKey, if set, says whether the relay can sign envelopes just now.
 	HasBuilderKey func() bool
-	// Barred, if set, reports whether a stored bid may not be sold.
-	Barred func(*auction.Bid) bool
+	// Grounds, if set, returns what is known against a bid. An offer has only its key and rank.
+	Grounds func(auction.Bid) delivery.Grounds
 	// Covers, if set, reports whether a bid is within collateral that its builder may use.
 	Covers func(*auction.Rank) bool
 	// Lodged must be set with it: see delivery.Deliverer.
@@ -131,7 +131,7 @@ func New(config Config, now Time) *Node {
 	n.delivery.Lodged = n.config.Lodged
 	n.admission = admission.New(h, admission.Config{
 		Window: n.window, Gossip: n.gossip, Replicator: n.replication, Lanes: n.lanes, Foreign: n.foreign, Claimed: n.delivery.Claimed, CloseAt: config.CloseAt,
-		PledgeFailed: n.collateral.Failed,
+		PledgeFailed: n.collateral.Failed, WhyNotTake: func(bid auction.Bid) *auction.Refusal { return n.grounds(&bid).WhyNotTake(&bid) },
 	})
 	return n
 }

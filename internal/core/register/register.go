@@ -29,6 +29,8 @@ type Step struct {
 	NewAt time.Duration
 	// Lowered is set once that is known of a replaceable bid.
 	Lowered *Lowering
+	// PassedOver is set while a replaceable bid may not be sold.
+	PassedOver bool
 }
 
 // covers reports whether there is no moment at which other would be served over s.

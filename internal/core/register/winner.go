@@ -25,11 +25,29 @@ func (ls Lanes) Lower(sequence uint64, news *Lowering) Lanes {
 	for i, step := range ls.Of(news.To.Builder).steps {
 		if step.Bid.Sequence == sequence && news.precedes(step.Lowered) {
 			at, _ := ls.search(&news.To.Builder)
-			ls = slices.Clone(ls)
-			ls[at] = new(ls[at].Clone())
+			ls = ls.withCopyOf(at)
 			ls[at].steps[i].Lowered = news
 		}
 	}
+	return ls
+}
+
+// PassOver returns the lanes with just those bids passed over that a rule picks.
+func (ls Lanes) PassOver(picks func(*auction.Bid) bool) Lanes {
+	for at, lane := range ls {
+		for i, step := range lane.steps {
+			if !step.Bid.IsCut() && picks(step.Bid) != step.PassedOver {
+				ls = ls.withCopyOf(at)
+				ls[at].steps[i].PassedOver = !step.PassedOver
+			}
+		}
+	}
+	return ls
+}
+
+func (ls Lanes) withCopyOf(at int) Lanes {
+	ls = slices.Clone(ls)
+	ls[at] = new(ls[at].Clone())
 	return ls
 }
 
@@ -50,7 +68,7 @@ func (ls Lanes) Best(key auction.Key, firm *Register, at Moment) *auction.Bid {
 		step := at.Head(lane)
 		succeeds := func(r *Register) bool { return r.succeeds(step, at) }
 		switch {
-		case Compare(step.Bid, best) <= 0 || step.Bid.IsCut() || step.Bid.Key != key:
+		case Compare(step.Bid, best) <= 0 || step.Bid.IsCut() || step.PassedOver || step.Bid.Key != key:
 		case step.Lowered == nil || !at.Reached(step.Lowered.From) || !succeeds(firm) && !slices.ContainsFunc(ls, succeeds):
 			best = step.Bid
 		case Compare(step.Bid, spare) > 0:
@@ -66,7 +84,7 @@ func (ls Lanes) Best(key auction.Key, firm *Register, at Moment) *auction.Bid {
 // succeeds reports whether a lowered step makes way for one here: that became visible after it, and beats its builder's lower offer.
 func (r *Register) succeeds(lowered Step, at Moment) bool {
 	return slices.ContainsFunc(r.steps, func(next Step) bool {
-		return next.VisibleAt > lowered.VisibleAt && next.Bid.Key == lowered.Bid.Key && next.Bid.Rank.Beats(&lowered.Lowered.To) && at.Reached(next.VisibleAt)
+		return !next.PassedOver && next.VisibleAt > lowered.VisibleAt && next.Bid.Key == lowered.Bid.Key && next.Bid.Rank.Beats(&lowered.Lowered.To) && at.Reached(next.VisibleAt)
 	})
 }
 

@@ -36,6 +36,8 @@ type bid struct {
 	namesRoot bool
 	// overpays is set if its block ends by paying more than it bids.
 	overpays bool
+	// staked is set if it pays the wallet, and fitsOneBranch if another branch's preferences would rule it out.
+	staked, fitsOneBranch bool
 	// sequence is the highest that it has been sent with. Its payload does not show that.
 	sequence uint64
 	// Transactions with one ID are the same piece. cut is the payload, once it has been needed.

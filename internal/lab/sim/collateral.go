@@ -6,7 +6,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/collateral"
-	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
@@ -24,8 +23,6 @@ const (
 const (
 	// Seeds from pledgingFrom up to replacingFrom have collateral, and so do those as far beyond each other range's start.
 	pledgingFrom = replacingFrom / 2
-	// In every other run of this many, the chain stops while bids are pledged. In the rest simulators are slower.
-	stoppingFrom = 1000
 	// withdrawnBy is how long a steady network may serve a pledge that has no verdict.
 	withdrawnBy = collateral.Patience + time.Second
 	// tableWrite is how long a quorum takes to confirm a write, on links of full length.
@@ -83,12 +80,6 @@ func (w *world) pledgeInvalid(slot auction.Slot) {
 
 func (r *relay) covers(rank *auction.Rank) bool {
 	return r.book.Standing(rank.Builder).Covers(rank.Value)
-}
-
-func (p *process) barred(b *auction.Bid) bool {
-	standing := p.book.Standing(b.Rank.Builder)
-	standing.Blocked = p.world.replacements.barred[b.Rank.Builder]
-	return delivery.WhyNotSell(b, standing, p.world.replacements.suspicions[suspecting{p, b.Key.Slot - 1}], nil) != nil
 }
 
 func (p *process) lodged(rank *auction.Rank) trust.Lodging {

@@ -141,6 +141,9 @@ func (w *world) demandAuction(core group, slot auction.Slot) {
 	w.runWhile(func() bool {
 		return slices.ContainsFunc(relays, func(r *relay) bool { return r.up() && !slices.Contains(answered, r) })
 	})
+	// These are in flight as it does. They may be refused, but not answered wrongly.
+	w.poll(core, key, func(*relay, host.Answer) {})
+	w.runFor(10 * ms)
 	w.count("checked: a bare quorum holds an auction")
 }
 

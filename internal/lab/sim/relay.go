@@ -42,6 +42,7 @@ type relay struct {
 	noticeTable noticeTable
 	// book is its list of builders, which a refill would bring back to a new disk.
 	book    trust.Book
+	outlook outlook
 	boards  uint32
 	release release
 	// installed is its roster file, if it has one.

@@ -145,7 +145,7 @@ func (w *world) checkReplacements(p *process, q headers.Query, served *bid) {
 			}
 		case r.stored && q.Moment == nil && (served == nil || served.Key == r.Key && r.Rank.Beats(&served.Rank)) && r.Key.Bare() == q.Key:
 			w.count("checked: a stored bid is passed over")
-			if !w.mayHaveEnded(r) && (served != nil || len(w.rivals(q.Key)) == 1) {
+			if !w.mayHaveEnded(r) && !w.nobodyMaySell(r.bid) && (served != nil || len(w.rivals(q.Key)) == 1) {
 				w.violate(Stands, "%v served %v, though %v was stored %v earlier and nothing has replaced it", p, served, r.bid, w.now-r.at)
 			}
 		}

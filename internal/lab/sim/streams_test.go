@@ -72,7 +72,7 @@ func TestAStreamDropsAReplacedBidThoughAPledgeHidesItsReplacement(t *testing.T) 
 	for leavesAt := 20 * ms; leavesAt < 200*ms; leavesAt += 40 * ms {
 		tellOfThree(t, func(s story) {
 			key, entry := s.open(1), s.relays[1]
-			s.settleOn(key, s.store(key, 50, secured, entry))
+			s.store(key, 50, secured, entry)
 			next, last := s.sequence(s.newBid(key, 55, secured)), s.sequence(s.newBid(key, 60, secured))
 			s.simulation, last.flaw = 300*ms, hangs
 			s.offer(next, entry)

@@ -2,6 +2,9 @@ package sim
 
 import (
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -32,6 +35,78 @@ func TestAPledgeThatMayNoLongerBeSoldGivesWayToTheNextBest(t *testing.T) {
 			})
 		})
 	}
+}
+
+// doubts are the reasons not to sell a bid that may end. Each is raised or lifted at one relay.
+var doubts = map[string]func(at *relay, b *bid, raised bool){
+	"its builder is suspect": func(at *relay, b *bid, raised bool) {
+		suspicion := delivery.Suspicion{Slot: b.Key.Slot - 1}
+		if raised {
+			suspicion.Suspects = []message.Suspect{{Builder: b.Rank.Builder}}
+		}
+		at.process.suspect(suspicion)
+	},
+	"the stake has stopped": func(at *relay, b *bid, raised bool) {
+		if b.staked, at.outlook.stake.Missed = true, 1; !raised {
+			at.outlook.stake.Resumed = 1
+		}
+	},
+	"another branch's preferences bind": func(at *relay, b *bid, raised bool) { b.fitsOneBranch, at.outlook.rebranched = true, raised },
+}
+
+func (s story) requireWinner(b *bid) {
+	s.runFor(staleLimit)
+	for _, r := range s.relays {
+		if a := s.header(r, b.Key); s.ledger.find(a.Bid) != b {
+			s.violate(Stands, "%v answered %v, though %v is the best bid that may be sold", r, s.outcome(a), b)
+		}
+	}
+	s.settleOn(b.Key, b)
+}
+
+func TestABidInDoubtIsPassedOverAndThenStandsAgain(t *testing.T) {
+	for name, doubt := range doubts {
+		t.Run(name, func(t *testing.T) {
+			tellInSlotsOf(t, 12*time.Second, func(s story) {
+				key := s.open(1)
+				next, b := s.store(key, 50, 1, s.follower(euWest)), s.store(key, 100, 2, s.follower(usEast))
+				for _, winner := range []*bid{next, b} {
+					for _, r := range s.relays {
+						doubt(r, b, winner != b)
+					}
+					s.requireWinner(winner)
+				}
+			})
+		})
+	}
+}
+
+func TestAFirmBidThatFallsInDoubtDuringItsSimulationIsRefused(t *testing.T) {
+	for name, doubt := range doubts {
+		t.Run(name, func(t *testing.T) {
+			tellInSlotsOf(t, 12*time.Second, func(s story) {
+				key := s.open(1)
+				floor, b := s.save(key, 50, euWest), s.newBid(key, 100, 2)
+				s.simulation = 600 * ms
+				s.offer(b, s.follower(usEast))
+				s.runFor(200 * ms)
+				for _, r := range s.relays {
+					doubt(r, b, true)
+				}
+				s.runFor(time.Second)
+				s.requireWinner(floor)
+				require.NotNil(t, b.refusal)
+			})
+		})
+	}
+}
+
+func TestARelayOnABranchOfItsOwnPassesNothingOver(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		b := s.store(s.open(1), 100, 2, s.follower(usEast))
+		b.fitsOneBranch, s.voters(tokyo)[0].outlook.rebranched = true, true
+		s.requireWinner(b)
+	})
 }
 
 // The voter is told of the bid, but cannot ask for the decisions that it has missed.

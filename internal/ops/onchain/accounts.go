@@ -42,6 +42,7 @@ type Chain interface {
 // Books is a relay's copy of the network's stake.Book.
 type Books interface {
 	Book() stake.Book
+	ConfirmBook(ctx context.Context, maxAge time.Duration) error
 	Record(context.Context, stake.Book) error
 	Roster() *roster.Roster
 }

@@ -50,6 +50,7 @@ type relay struct {
 	*onchain.Treasury
 	id    *onchain.Identity
 	books *stakebook.Table
+	peers *replicatedtest.Network
 }
 
 // startRelays starts three voters that may bid 80 gwei at a time, each with a beacon node.
@@ -57,7 +58,7 @@ func startRelays(t *testing.T, nodes ...branch) (relays []relay) {
 	t.Helper()
 	peers := replicatedtest.New(t, []roster.Member{{ID: 0, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}})
 	for i, node := range nodes {
-		r := relay{id: identity(eth.Gloas, nil)}
+		r := relay{id: identity(eth.Gloas, nil), peers: peers}
 		r.id.Network.GenesisTime = time.Now().Add(-time.Minute)
 		ours := r.id.Roster().OnChainBuilder
 		ours.Wallet, ours.MaxStakeBid = new(config.Address(ethtest.CoopWallet)), new(config.InEther(80))
@@ -118,6 +119,17 @@ func TestOnlyTheFirstBidsWaitForAnAuditThatNeverEnds(t *testing.T) {
 		require.ErrorContains(t, r.admit(a, 1), "yet to read")
 	}
 	require.Less(t, time.Since(start), bids*time.Second)
+}
+
+func TestARelayThatMissedAStopTakesNoBidOnTheStake(t *testing.T) {
+	relays := startRelays(t, branch{0: {}}, nil, nil)
+	behind := relays[0]
+	for _, r := range relays {
+		r.books.Refill(t.Context())
+	}
+	behind.peers.SetDown(true, 0) // it is told nothing, and can still ask
+	require.NoError(t, relays[1].books.Record(t.Context(), stake.Book{Missed: 1}))
+	require.ErrorContains(t, behind.admit(behind.on(0), 1), "slot 1 was missed")
 }
 
 func TestAMissOnOneBranchStopsEveryRelayUntilOneResumes(t *testing.T) {
