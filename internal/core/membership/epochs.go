@@ -254,7 +254,7 @@ func (l *Epochs) add(held Epoch, saved node.Durable) *epoch {
 	l.changed = true
 	l.passLevelsOn()
 	if c := l.config.Checkpoint; c != nil && slices.Contains(c.Rosters, t.Fingerprint) {
-		l.stepNode(t, node.Resume{Checkpoint: c.States[slices.Index(c.Rosters, t.Fingerprint)]})
+		l.stepNode(t, node.Resume{Checkpoint: c.States[slices.Index(c.Rosters, t.Fingerprint)], Level: t.Level})
 	}
 	l.stepNode(t, node.TakesOver{From: t.From, Level: t.Level})
 	l.stepNode(t, l.writable)

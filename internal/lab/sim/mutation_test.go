@@ -20,6 +20,13 @@ import (
 
 // stories names the test that catches a rule's mutant, where random seeds seldom do.
 var stories = map[string]string{
+	"a reply has the steps beneath a pledge":               "TestAStreamDropsAReplacedBidThoughAPledgeHidesItsReplacement",
+	"a bid in doubt gives way":                             "TestABidInDoubtIsPassedOverAndThenStandsAgain",
+	"a bid in doubt is not cut":                            "TestABidInDoubtIsPassedOverAndThenStandsAgain",
+	"a stake that has stopped backs no bid":                "TestABidInDoubtIsPassedOverAndThenStandsAgain",
+	"a bid must fit its branch's preferences":              "TestABidInDoubtIsPassedOverAndThenStandsAgain",
+	"one relay's doubt passes nothing over":                "TestARelayOnABranchOfItsOwnPassesNothingOver",
+	"a bid is judged again before it is stored":            "TestAFirmBidThatFallsInDoubtDuringItsSimulationIsRefused",
 	"a roster keeps the slots that it has served":          "TestAFolderKeptThroughARollbackBringsNoHandoverBack",
 	"a relay that starts hears its quorum first":           "TestAKeptFolderAndAWipedVoterBringNoHandoverBack",
 	"only peers that can vote are followed":                "TestNobodyFollowsAWipedVoterThatHeardOnlyAKeptFolder",

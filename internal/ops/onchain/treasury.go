@@ -17,6 +17,9 @@ const NotCounted auction.Code = "payment_not_counted"
 // auditPatience is how long an auction's first bids wait for its account.
 const auditPatience = time.Second
 
+// bookAge is how old a quorum's word may be that the stake has not stopped, as it may on a branch that this relay never sees.
+const bookAge = time.Second
+
 // What status and doctor say of a network, or a relay, that bids no stake.
 const (
 	NoStake     = "the network bids no stake, so in Gloas proposers on default settings will take none of its bids"
@@ -86,8 +89,17 @@ func (t *Treasury) Admit(trace *eth.SignedTrace, attributes *eth.Attributes, reg
 		return auction.Refuse(stake.Refused, NoSimulator)
 	case account == nil:
 		return errUnaudited
+	case t.confirmBook(bookAge) != nil:
+		return auction.Refuse(auction.Unavailable, "too few regions answered to know whether the stake has stopped")
 	}
+	go t.confirmBook(bookAge / 2) //nolint:errcheck // it only spares later bids the wait
 	return asError(t.check(trace, account))
+}
+
+func (t *Treasury) confirmBook(maxAge time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), auditPatience)
+	defer cancel()
+	return t.books.ConfirmBook(ctx, maxAge)
 }
 
 // WhyNotSign is a second opinion on a bid that another relay may have admitted, by what this one knows.

@@ -73,6 +73,9 @@ func startRelays(t *testing.T, nodes ...branch) (relays []relay) {
 		}
 		relays = append(relays, r)
 	}
+	for _, r := range relays {
+		r.books.Refill(t.Context())
+	}
 	return relays
 }
 
@@ -124,9 +127,6 @@ func TestOnlyTheFirstBidsWaitForAnAuditThatNeverEnds(t *testing.T) {
 func TestARelayThatMissedAStopTakesNoBidOnTheStake(t *testing.T) {
 	relays := startRelays(t, branch{0: {}}, nil, nil)
 	behind := relays[0]
-	for _, r := range relays {
-		r.books.Refill(t.Context())
-	}
 	behind.peers.SetDown(true, 0) // it is told nothing, and can still ask
 	require.NoError(t, relays[1].books.Record(t.Context(), stake.Book{Missed: 1}))
 	require.ErrorContains(t, behind.admit(behind.on(0), 1), "slot 1 was missed")
