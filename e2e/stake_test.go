@@ -20,6 +20,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/stake"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
@@ -99,6 +100,25 @@ func TestBidsOfBothKindsRankByWhatTheProposerCounts(t *testing.T) {
 		require.EqualValues(t, []uint64{0, 200}, []uint64{uint64(trusted.Value), uint64(trusted.ExecutionPayment)})
 	}
 	n.insist(t, euWest, payloadBidPath(a), sszType, ethtest.Encode(n.auth(a, "relay.test?ofac=1"), true)).requireRefusal(t, "wrong_request_auth")
+}
+
+func TestTheAuthOfARequestForABidSetsNoCapAfterwards(t *testing.T) {
+	n := startStaked(t)
+	for range 4 { // a busy machine may miss a slot
+		slot := n.nextAuction()
+		a := slot.Final().Attributes
+		sleepUntil(slot.Start)
+		n.call(t, tokyo, payloadBidPath(a), sszType, ethtest.Encode(n.auth(a, ethtest.URL), true))
+		time.Sleep(settleTime)
+		replay := n.call(t, usWest, "/eth/v1/builder/builder_preferences/"+a.Proposer.String(), sszType, ethtest.Encode(&builderapi.BuilderPreferencesRequest{
+			Preferences: &builderapi.BuilderPreferences{MaxExecutionPayment: 200}, Auth: n.auth(a, ethtest.URL),
+		}, true))
+		if strings.Contains(string(replay.body), "takes no cap") {
+			replay.requireRefusal(t, auction.TooLate)
+			return
+		}
+	}
+	require.FailNow(t, "no replay was refused")
 }
 
 // No relay sees the block, or records the miss, before it stops.

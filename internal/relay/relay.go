@@ -102,10 +102,12 @@ type Relay struct {
 	auctions *terms.Auctions
 	headers  servedHeaders
 	suspects suspects
-	payments atomic.Pointer[payments]
-	prepared prepared
-	onChain  *onchain.Identity
-	treasury *onchain.Treasury
+	// capClosed is the last turn whose payment cap this relay has closed.
+	capClosed atomic.Pointer[ingest.Duty]
+	payments  atomic.Pointer[payments]
+	prepared  prepared
+	onChain   *onchain.Identity
+	treasury  *onchain.Treasury
 	// arrivals are when the bids that entered here came, until they are visible. It is used under the driver's lock.
 	arrivals  map[auction.Ref]time.Time
 	burst     timetable.Burst

@@ -132,6 +132,29 @@ func (r *Relay) SetPaymentCap(ctx context.Context, slot auction.Slot, proposer a
 	return !sent, r.preferences.SetPaymentCap(ctx, slot, proposer, limit)
 }
 
+// ClosePaymentCap implements serve.Backend.
+func (r *Relay) ClosePaymentCap(slot auction.Slot, proposer auction.PublicKey) {
+	duty, last := ingest.Duty{Slot: slot, Proposer: proposer}, r.capClosed.Load()
+	if last != nil && *last == duty || !r.Proposes(slot, proposer) {
+		return
+	}
+	closing := new(duty)
+	if _, sent := r.preferences.PaymentCap(slot, proposer); !r.capClosed.CompareAndSwap(last, closing) || sent {
+		return
+	}
+	usual := eth.NoCap
+	if r.treasury.Wallet(slot) != (eth.Address{}) {
+		usual = 0
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), dutiesLimit)
+		defer cancel()
+		if r.preferences.ClosePaymentCap(ctx, slot, proposer, usual) != nil {
+			r.capClosed.CompareAndSwap(closing, nil) // the next request tries again
+		}
+	}()
+}
+
 // checkProposer comes before any write for a client, since a slot's records have room only for its proposers.
 func (r *Relay) checkProposer(ctx context.Context, slot auction.Slot, proposer auction.PublicKey) error {
 	ctx, cancel := context.WithTimeout(ctx, dutiesLimit)

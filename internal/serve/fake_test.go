@@ -47,6 +47,8 @@ func (b *fakeBackend) Register(_ context.Context, batch registry.Batch) error {
 	return b.register(batch.Entries)
 }
 
+func (*fakeBackend) ClosePaymentCap(auction.Slot, auction.PublicKey) {}
+
 func (b *fakeBackend) Proposes(slot auction.Slot, validator auction.PublicKey) bool {
 	return b.duties[slot] == validator
 }

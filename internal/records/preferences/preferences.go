@@ -77,13 +77,26 @@ func (t *Table) WishesOn(slot auction.Slot, dependentRoot auction.Hash, proposer
 
 // SetPaymentCap stores on a quorum the most that a slot's proposer counts of a promised payment, unless another cap came first.
 func (t *Table) SetPaymentCap(ctx context.Context, slot auction.Slot, proposer auction.PublicKey, limit eth.Gwei) error {
-	return t.offer(ctx, paymentCap, slot, newEntry(proposer, eth.Address{}, uint64(limit)))
+	if err := t.offer(ctx, paymentCap, slot, newEntry(proposer, eth.Address{}, uint64(limit))); err != nil {
+		return err
+	} else if mark, _, _ := t.get(paymentCap, slot, proposer[:]); mark == noneSent {
+		return auction.Refuse(auction.TooLate, "the bid for slot %d has been asked for already, so it takes no cap", slot)
+	}
+	return nil
+}
+
+// noneSent is in place of the zeros of a cap that ClosePaymentCap stored.
+var noneSent = eth.Address{1}
+
+// ClosePaymentCap settles that a proposer has sent none, unless it has. v0.6.0 reads that as a cap of the amount given.
+func (t *Table) ClosePaymentCap(ctx context.Context, slot auction.Slot, proposer auction.PublicKey, usual eth.Gwei) error {
+	return t.offer(ctx, paymentCap, slot, newEntry(proposer, noneSent, uint64(usual)))
 }
 
 // PaymentCap returns the cap that a proposer has sent, if it has.
 func (t *Table) PaymentCap(slot auction.Slot, proposer auction.PublicKey) (_ eth.Gwei, sent bool) {
-	_, limit, sent := t.get(paymentCap, slot, proposer[:])
-	return eth.Gwei(limit), sent
+	mark, limit, found := t.get(paymentCap, slot, proposer[:])
+	return eth.Gwei(limit), found && mark != noneSent
 }
 
 // ConfirmSlots makes what is read of some slots, and of some proposers' terms, no older than what a quorum had confirmed maxAge before the call.

@@ -65,6 +65,19 @@ func TestFirstPreferencesStandThoughARelayHearsOnlyTheSecond(t *testing.T) {
 	})
 }
 
+func TestClosingKeepsACapThatWasSentAndRefusesAnyOther(t *testing.T) {
+	_, tables := openAll(t)
+	require.NoError(t, tables[0].SetPaymentCap(t.Context(), 5, validator, 7))
+	for _, slot := range []auction.Slot{5, 6} {
+		require.NoError(t, tables[4].ClosePaymentCap(t.Context(), slot, validator, eth.NoCap))
+	}
+	require.NoError(t, tables[5].SetPaymentCap(t.Context(), 5, validator, 9))
+	requireCap(t, tables, 7)
+	requireRefusal(t, tables[5].SetPaymentCap(t.Context(), 6, validator, 9), auction.TooLate)
+	_, sent := tables[5].PaymentCap(6, validator)
+	require.False(t, sent)
+}
+
 func requireCap(t *testing.T, tables []*Table, want eth.Gwei) {
 	for _, table := range tables {
 		require.NoError(t, table.ConfirmSlots(t.Context(), []auction.Slot{5}, 0))
