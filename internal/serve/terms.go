@@ -2,6 +2,7 @@ package serve
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"time"
 
@@ -21,7 +22,7 @@ type TermsKeeper interface {
 }
 
 // setTerms is for a proposer whose client can add nothing to its requests.
-func (a *API) setTerms(_ http.ResponseWriter, r *http.Request) error {
+func (a *API) setTerms(w http.ResponseWriter, r *http.Request) error {
 	validator, err := proposerIn(r)
 	if err != nil {
 		return err
@@ -31,6 +32,10 @@ func (a *API) setTerms(_ http.ResponseWriter, r *http.Request) error {
 		return auction.Refuse(auction.Malformed, "the request names no terms: give filtering, trusted_builders or disable_optimistic in its query")
 	} else if err != nil {
 		return err
+	}
+	// net/http notices a hang-up only past the body's end. A request that outlived its sender could undo a later one.
+	if _, err := io.Copy(io.Discard, http.MaxBytesReader(w, r.Body, maxAuthBytes)); err != nil {
+		return web.Invalid("body", err)
 	}
 	request.Validators = []auction.PublicKey{validator}
 	return a.backend.SetTerms(r.Context(), request)

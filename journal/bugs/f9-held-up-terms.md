@@ -18,3 +18,6 @@ And terms that [wait with a cap](f6-cap-at-epoch-start.md) went on without their
 
 **Cost.** A change by token takes one more round trip. One that outlasts its sidecar's patience is finished by later batches, whose stages run in random order.
 A request that lies unread in a paused relay's socket has had no answer, and counts from when it is read.
+
+**A fourth way.** Another tester (a model) showed it on running relays, with a `POST` of terms that had a body. The relay never read that, and so never saw its sender hang up. It now does:
+see `TestARequestForTermsEndsWithItsSenderThoughItHasABody`.

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
-	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
 // stream looks at every relay as a bid stream does, and returns the values that each would send. None may step down to a builder that does not lead.
@@ -69,19 +67,19 @@ func TestStreamsFollowABuilderThatReplacesFasterThanItIsSimulated(t *testing.T) 
 	}
 }
 
-// Followers are not told of a bid that passes. They have the later pledge already, so their lanes' tops show no gap.
+// A voter is cut off while a bid passes. It has the later pledge already, so its lane's top shows no gap.
 func TestAStreamDropsAReplacedBidThoughAPledgeHidesItsReplacement(t *testing.T) {
 	tellOfThreeOn(t, shape{gloasFrom: 1}, func(s story) {
 		key, entry := s.open(1), s.relays[1]
 		s.store(key, 50, secured, entry)
 		s.runFor(staleLimit)
-		s.net.weather = weather{loss: 1, kinds: []reflect.Type{reflect.TypeFor[*message.Stored]()}}
-		s.net.stormy.causes++
 		next, last := s.sequence(s.newBid(key, 55, secured)), s.sequence(s.newBid(key, 60, secured))
-		s.simulation, last.flaw = 300*ms, hangs
+		s.simulation, last.flaw = 200*ms, hangs
 		s.offer(next, entry)
 		s.runFor(40 * ms)
 		s.offer(last, entry)
+		s.runFor(70 * ms)
+		s.partition(only(s.relays[4]), 200*ms)
 		require.Contains(t, s.stream(key, time.Second)[s.relays[0]], uint64(55))
 	})
 }
