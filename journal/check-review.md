@@ -502,3 +502,6 @@ Since that reading, `P7-stands` has lost its excuse for suspects, `burst_agreeme
 
 Two mutants then survived their stories. Gossip names a winner until it is imported, and an inquiry ends the loser's lien once it has a row. Three tries found no story that still needed `askWhoWon`, so that is deleted, and its mutant removes the inquiry's rule.
 The flood of notices met its far voter at another moment, and now also runs with simulations of 0 and 300 ms. Both old stories still run. Nobody else has read these.
+
+P7's text is eb72a14f's again, as a bid in doubt is [passed over and not cut](bugs/m21-doubt-cut-for-good.md). Each collateral seed plays both of edb82c67's scripts.
+After 002420a4's wait the script polls again, so that requests are in flight as the quorum breaks. Only those may be refused.
