@@ -222,3 +222,5 @@ func (*fakeNetwork) BidCaps(auction.Slot) (eth.BidCaps, error) { return eth.BidC
 func (*fakeNetwork) Transactions(auction.Slot, auction.PublicKey, payload.Payload) {}
 
 func (*fakeNetwork) Proposes(auction.Slot, auction.PublicKey) bool { return false }
+
+func (*fakeNetwork) ClosePaymentCap(auction.Slot, auction.PublicKey) {}
