@@ -11,3 +11,5 @@
 **Cost.** v0.6.0 refuses a roster that this release has assembled, until `first_level` is deleted.
 
 The simulator's upgrades and the `upgrade` scenario now go from the real level 6 to the real 7.
+
+**A mistake.** At first `roster refound` also wrote the newest level. A tester (a model) showed that a voter with `max_level = 6` then could not start, and the rest waited for it. A new founding now keeps the level that the network had reached (`TestANewFoundingKeepsTheLevel`).

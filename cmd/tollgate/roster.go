@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
 
 type rosterCmd struct {
@@ -122,6 +123,9 @@ func (c *rosterRefoundCmd) Run() error {
 			installed.Version, installed.Fingerprint(), agreed.Version, agreed.Listing().Fingerprint)
 	}
 	return c.Edits.print(func(r *config.Roster, change config.Change) (*config.Roster, error) {
+		if settings, err := config.Load("tollgate.toml"); err == nil {
+			change.Reached = datadir.ReadLevel(settings.DataDir)
+		}
 		return r.Refounded(change.SeatedAs(r, agreed), time.Now().Add(config.FoundWithin))
 	})
 }

@@ -12,7 +12,7 @@ import (
 
 // Choose picks the holders for a bid that enters here: enough voters in each of the nearest
 // majority of regions, as farther ones would not get it stored any sooner. A region that has slow
-// disks or has gone quiet gets its copy, and so its chance to catch up, but is raced by the next.
+// disks, has gone quiet or is remiss gets its copy, and so its chance to catch up, but is raced by the next.
 func (r *Replicator) Choose(slot auction.Slot) (holders placement.Placement) {
 	prompt, least, leastPrompt := 0, r.Roster.Majority(), r.Roster.Majority()
 	if r.sendsSpare() {
@@ -28,7 +28,7 @@ func (r *Replicator) Choose(slot auction.Slot) (holders placement.Placement) {
 		if len(able) < copies {
 			continue
 		}
-		if holders = append(holders, able[:copies]); ahead >= copies && !r.Peers.Quiet(region, r.Now) {
+		if holders = append(holders, able[:copies]); ahead >= copies && !r.Peers.Quiet(region, r.Now) && !r.remiss.Has(region) {
 			prompt++
 		}
 		if prompt >= leastPrompt && len(holders) >= least {

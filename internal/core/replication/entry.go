@@ -45,6 +45,8 @@ type replication struct {
 	votesDue time.Duration
 	// relying lists the relays without which the latest attempt cannot succeed.
 	relying []roster.RelayID
+	// awaited are the regions that got the first attempt's copies, until their receipts are overdue.
+	awaited roster.Regions
 }
 
 // Stage has a bid stored while its slow checks run. Nothing comes of that unless Start follows.
@@ -82,6 +84,9 @@ func (r *Replicator) Start(request host.RequestID, upload Upload, holders placem
 	host.Assert(a != nil, "only a bid in the window is replicated")
 	r.Counts.Started++
 	x := &replication{Upload: upload, request: request, auction: a, facts: f, votes: host.Votes{}, started: r.Now}
+	for _, group := range holders {
+		x.awaited = x.awaited.With(r.Roster.RegionOf(group[0]))
+	}
 	r.replications = append(r.replications, x)
 	r.copyTo(upload, holders, false)
 	r.attempted(x, holders)
@@ -167,7 +172,10 @@ func (r *Replicator) durable(x *replication) bool { return r.Roster.MostRegions(
 // could be fresh for most regions and still not have heard of the bid.
 func (r *Replicator) acknowledgeIfSaved(id auction.Hash) {
 	for _, x := range r.replications {
-		if x.Bid.StepID() == id && !x.saved && r.durable(x) && r.Roster.IsQuorum(x.votes.Unexpired(r.Now)) {
+		if x.Bid.StepID() != id {
+			continue
+		}
+		if r.remiss &^= x.facts.durable; !x.saved && r.durable(x) && r.Roster.IsQuorum(x.votes.Unexpired(r.Now)) {
 			x.saved, x.nextAt, r.savedIn = true, r.After(spreadAfter), x.Bid.Key
 			r.Counts.Saved++
 			if refusal := r.node.WhyNotAcknowledge(x.Bid.Key); refusal != nil {
@@ -185,6 +193,9 @@ func (r *Replicator) tickReplications() {
 
 func (r *Replicator) supervise(x *replication) (finished bool) {
 	beaten, durable := x.auction.Passes(x.Bid), r.durable(x)
+	if !durable && r.Now-x.started > overtakenLimit {
+		r.remiss, x.awaited = r.remiss|x.awaited&^x.facts.durable, 0
+	}
 	switch {
 	case x.saved && beaten:
 		return true

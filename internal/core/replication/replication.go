@@ -103,6 +103,8 @@ type Replicator struct {
 	// As an entry relay. savedIn is the auction of the last bid that it acknowledged.
 	replications []*replication
 	savedIn      auction.Key
+	// remiss are the regions that have left a copy unanswered, and given this relay no receipt since.
+	remiss roster.Regions
 	// room is the scheduler's last word on it.
 	room message.Room
 	// As a holder, and as a coordinator.

@@ -12,13 +12,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
-const (
-	// parkLimit is how long a valid bid holds lower ones back, and overtakenLimit
-	// how long each attempt to store it keeps lower ones from being tried again.
-	parkLimit      = 250 * time.Millisecond
-	overtakenLimit = 600 * time.Millisecond
-)
-
 // attempt is a bid and its entry relay. The receipts of two do not mix, since no relay could know how soon a mixture might be visible.
 type attempt struct {
 	id    auction.Hash
@@ -27,7 +20,8 @@ type attempt struct {
 
 // facts is what a relay has heard of one attempt.
 type facts struct {
-	slot auction.Slot
+	slot  auction.Slot
+	entry roster.RelayID
 	// bid is nil until it is known to be valid, and everywhere is when all should know that.
 	bid        *auction.Bid
 	everywhere time.Duration
@@ -36,6 +30,8 @@ type facts struct {
 	durable roster.Regions
 	// firstAt is when the first attempt to store it was heard of, and latestAt the latest.
 	firstAt, latestAt time.Duration
+	// drySince is since when its entry relay has had bids in flight, with none stored.
+	drySince time.Duration
 }
 
 // owedVote is a Valid that this voter cannot vote for yet.
@@ -48,7 +44,7 @@ type owedVote struct {
 
 func (r *Replicator) factsOf(slot auction.Slot, of attempt) *facts {
 	if r.facts[of] == nil {
-		r.facts[of] = &facts{slot: slot}
+		r.facts[of] = &facts{slot: slot, entry: of.entry}
 	}
 	return r.facts[of]
 }
@@ -61,7 +57,7 @@ func (r *Replicator) learn(bid *auction.Bid, valid message.Bound) (*window.Aucti
 	}
 	f, everywhere := r.factsOf(bid.Key.Slot, attempt{bid.StepID(), valid.Issuer}), valid.At.Time()
 	if f.bid == nil {
-		f.bid, f.everywhere, f.firstAt = record.Bid, everywhere, r.Now
+		f.bid, f.everywhere, f.firstAt, f.drySince = record.Bid, everywhere, r.Now, r.Now
 	}
 	f.everywhere = min(f.everywhere, everywhere)
 	return a, f
@@ -132,6 +128,7 @@ func (r *Replicator) mergeIfStored(f *facts) {
 		record.AddHolders(receipt.Holders)
 	}
 	if heldEverywhere, stored := f.receipts.Stored(r.Roster.Majority()); stored {
+		r.noteLanded(f)
 		r.node.Merge(f.bid, max(heldEverywhere, f.everywhere))
 	}
 }
@@ -158,36 +155,4 @@ func (r *Replicator) storedRank(key auction.Key) *auction.Rank {
 		return &a.Register.Top().Rank
 	}
 	return &auction.LowestRank
-}
-
-// noteInFlight parks lower bids behind a firm one that is being stored, pledged or not. Trying it again does not renew that.
-func (r *Replicator) noteInFlight(f *facts) {
-	if f.bid.Sequence != 0 {
-		return
-	}
-	r.inFlight = slices.DeleteFunc(r.inFlight, func(other *facts) bool {
-		return other == f || r.Now-other.latestAt > overtakenLimit || !other.bid.Rank.Beats(r.storedRank(other.bid.Key))
-	})
-	f.latestAt, r.inFlight = r.Now, append(r.inFlight, f)
-}
-
-// Bar returns the rank that a bid must reach to be worth replicating.
-func (r *Replicator) Bar(key auction.Key) *auction.Rank {
-	return r.best(key, func(f *facts) bool { return r.Now-f.firstAt < parkLimit })
-}
-
-// overtaken reports whether a better bid is stored, or still being tried.
-func (r *Replicator) overtaken(bid *auction.Bid) bool {
-	return r.best(bid.Key, func(f *facts) bool { return r.Now-f.latestAt <= overtakenLimit }).Beats(&bid.Rank)
-}
-
-// best returns the rank of an auction's best bid that is stored, or is in flight and still counts.
-func (r *Replicator) best(key auction.Key, counts func(*facts) bool) *auction.Rank {
-	best := r.storedRank(key)
-	for _, f := range r.inFlight {
-		if counts(f) && f.bid.Rank.Beats(best) && f.bid.Key == key {
-			best = &f.bid.Rank
-		}
-	}
-	return best
 }

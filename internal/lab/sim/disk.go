@@ -14,6 +14,8 @@ import (
 
 // disk is a log of synced writes, and the writes that are waiting for a sync.
 type disk struct {
+	// declines, if set, picks the bids that its relay will not hold, as one does that has missed a fork.
+	declines func(*auction.Bid) bool
 	// stuckUntil is when the last write of its rosters that takes over stuckAfter is done, which may be long after it was slow.
 	stuckUntil time.Duration
 	log        []*write
@@ -188,7 +190,7 @@ func (r *relay) sync(wr *write, done func(synced bool)) {
 
 func (p *process) persist(job replication.Persist) {
 	report := func(synced bool) { p.stepAfter(0, node.Persisted{Persist: job, Synced: synced}) }
-	if b := p.payload(job.Bid.Ref()); b != nil {
+	if b := p.payload(job.Bid.Ref()); b != nil && (p.disk.declines == nil || !p.disk.declines(job.Bid)) {
 		if b.flaw != nil && !job.Unproved() {
 			p.world.violate(Truthful, "%v stored %v as a valid bid", p, b)
 		}

@@ -94,6 +94,8 @@ type Change struct {
 	Remove, Promote, Demote []string
 	// Voting, if set, has the relays that vote now in place of the file's voters.
 	Voting []string
+	// Reached is the level that the network is known to have risen to.
+	Reached level.Level
 }
 
 // Next returns the successor of a loaded roster.

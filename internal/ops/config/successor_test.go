@@ -231,3 +231,13 @@ func TestANewFoundingGoesByTheSeatsThatTheRelayLastSaw(t *testing.T) {
 	_, err = r.Refounded(change.SeatedAs(r, agreed), time.Now())
 	require.ErrorContains(t, err, "a-2 may have the last copies")
 }
+
+func TestANewFoundingKeepsTheLevel(t *testing.T) {
+	r := firstRoster(t)
+	r.FirstLevel = 0
+	for reached, want := range map[level.Level]level.Level{0: 0, level.First: 0, level.Mended: level.Mended} {
+		next, err := r.Refounded(Change{Reached: reached}, time.Now())
+		require.NoError(t, err)
+		require.Equal(t, want, next.FirstLevel)
+	}
+}

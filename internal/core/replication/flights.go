@@ -1,0 +1,65 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
+
+const (
+	// parkLimit is how long a valid bid holds lower ones back, and overtakenLimit
+	// how long each attempt to store it keeps lower ones from being tried again.
+	parkLimit      = 250 * time.Millisecond
+	overtakenLimit = 600 * time.Millisecond
+)
+
+// noteInFlight parks lower bids behind a firm one that is being stored, pledged or not. Trying it again does not renew that.
+func (r *Replicator) noteInFlight(f *facts) {
+	if f.bid.Sequence != 0 {
+		return
+	}
+	r.inFlight = slices.DeleteFunc(r.inFlight, func(other *facts) bool {
+		return other == f || r.Now-other.latestAt > overtakenLimit || !other.bid.Rank.Beats(r.storedRank(other.bid.Key))
+	})
+	for _, other := range r.inFlight {
+		if other.entry == f.entry {
+			f.drySince = min(f.drySince, other.drySince)
+		}
+	}
+	f.latestAt, r.inFlight = r.Now, append(r.inFlight, f)
+}
+
+func (r *Replicator) noteLanded(f *facts) {
+	for _, other := range r.inFlight {
+		if other.entry == f.entry {
+			other.drySince = r.Now
+		}
+	}
+}
+
+// isFutile reports whether a bid comes from another relay whose bids do not land. Each new one would hold the rest back again.
+func (r *Replicator) isFutile(f *facts) bool {
+	return f.entry != r.Self.ID && f.firstAt-f.drySince > overtakenLimit
+}
+
+// Bar returns the rank that a bid must reach to be worth replicating.
+func (r *Replicator) Bar(key auction.Key) *auction.Rank {
+	return r.best(key, func(f *facts) bool { return r.Now-f.firstAt < parkLimit })
+}
+
+// overtaken reports whether a better bid is stored, or still being tried.
+func (r *Replicator) overtaken(bid *auction.Bid) bool {
+	return r.best(bid.Key, func(f *facts) bool { return r.Now-f.latestAt <= overtakenLimit }).Beats(&bid.Rank)
+}
+
+// best returns the rank of an auction's best bid that is stored, or is in flight and still counts.
+func (r *Replicator) best(key auction.Key, counts func(*facts) bool) *auction.Rank {
+	best := r.storedRank(key)
+	for _, f := range r.inFlight {
+		if counts(f) && !r.isFutile(f) && f.bid.Rank.Beats(best) && f.bid.Key == key {
+			best = &f.bid.Rank
+		}
+	}
+	return best
+}

@@ -1,0 +1,16 @@
+# Y12: bids that could not be stored held every other back
+
+**Found by** a tester (a model), on running relays. [Y9's fix](y9-bid-of-a-missed-fork.md) brought the first case.
+
+**How it showed.** Two voters of five had missed a fork, and declined the right bids. After 3.5 s of rising bids at a healthy relay, every relay had none.
+And while one relay took rising bids that nobody would store, or whose large packets were lost, the rest served a bid of 1 in place of 34.
+
+**Cause.** An entry relay went on choosing holders that answered gossip but gave no receipts. It tries no bid again while a better one is in flight, and among rising bids one always is.
+A bid in flight also holds lower ones back for 250 ms, and each raise began that anew.
+
+**Fix.** A region whose receipt is 600 ms overdue is raced by the next, until it gives one. Once a relay's bids have been in flight for 600 ms with none stored, its new ones hold no other relay's back.
+Its own still wait, so a stall of every disk does not turn into a flood.
+
+**Tests.** `TestRisingBidsAreStoredThoughTheNearestRegionsDeclineThem` and `TestARelayWhoseBidsNeverLandHoldsNoOthersBack` each failed without its rule. The tester's cases pass.
+
+**Cost.** While nothing lands anywhere, each relay sends its own best bid, where only the best of all was sent.
