@@ -4,6 +4,7 @@ package payload
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -18,6 +19,15 @@ const (
 type Piece struct {
 	Name auction.Hash
 	Data []byte
+	// Owner is zero, except in a blob that its builder has not shared. It is not stored.
+	Owner uint64 `level:"7"`
+}
+
+// Alias is what relays check and send a piece as. One owner's copy never stands for another's, or a quick answer would show it to them.
+func (p *Piece) Alias() auction.Hash {
+	alias := p.Name
+	binary.LittleEndian.PutUint64(alias[:], binary.LittleEndian.Uint64(alias[:])^p.Owner)
+	return alias
 }
 
 // NewPiece names data.

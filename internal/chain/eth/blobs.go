@@ -26,7 +26,7 @@ type BlobHelper func(slot auction.Slot, blob payload.Piece) (valid bool)
 
 type blobVerifier func(fork Fork, builder auction.PublicKey, piece submission.BlobPiece) error
 
-// blobChecker verifies each distinct blob once, however many bids wait for it.
+// blobChecker verifies each distinct blob once for each owner, however many bids wait for it.
 type blobChecker struct {
 	verify blobVerifier
 	// valid has the slot in which each blob was last seen.
@@ -39,7 +39,7 @@ func newBlobChecker(verify blobVerifier) *blobChecker {
 }
 
 func (c *blobChecker) isNew(slot auction.Slot, blob payload.Piece) bool {
-	seen, known := c.valid.get(blob.Name)
+	seen, known := c.valid.get(blob.Alias())
 	return !known || seen != slot
 }
 
@@ -78,27 +78,27 @@ func (c *blobChecker) prove(fork Fork, slot auction.Slot, builder auction.Public
 	return group.Wait()
 }
 
-// checkNew has a blob checked elsewhere or else here, once however many bids and builders bring it.
+// checkNew has a blob checked elsewhere or else here, once for each of its owners.
 func (c *blobChecker) checkNew(fork Fork, slot auction.Slot, builder auction.PublicKey, blob payload.Piece, elsewhere BlobHelper) error {
-	_, err, _ := c.inFlight.Do("new "+string(blob.Name[:]), func() (any, error) {
+	_, err, _ := c.inFlight.Do("new "+blob.Alias().String(), func() (any, error) {
 		if c.isNew(slot, blob) && (elsewhere == nil || !elsewhere(slot, blob)) {
 			return nil, c.verifyOnce(fork, slot, builder, blob)
 		}
-		c.valid.put(blob.Name, slot, slot)
+		c.valid.put(blob.Alias(), slot, slot)
 		return nil, nil
 	})
 	return err
 }
 
 func (c *blobChecker) verifyOnce(fork Fork, slot auction.Slot, builder auction.PublicKey, blob payload.Piece) error {
-	_, err, _ := c.inFlight.Do(string(blob.Name[:]), func() (any, error) {
+	_, err, _ := c.inFlight.Do(blob.Alias().String(), func() (any, error) {
 		// Another bid, or a peer, may have got there while this one queued.
-		if _, known := c.valid.get(blob.Name); !known {
+		if _, known := c.valid.get(blob.Alias()); !known {
 			if err := c.verify(fork, builder, blob.Data); err != nil {
 				return nil, err
 			}
 		}
-		c.valid.put(blob.Name, slot, slot)
+		c.valid.put(blob.Alias(), slot, slot)
 		return struct{}{}, nil
 	})
 	return err

@@ -29,7 +29,7 @@ import (
 //	332 bytes       the builder's signed trace
 //	0 or 52 bytes   its extension
 //	0 or 20 bytes   the block's coinbase, from Gloas and level 7 on
-//	32 bytes each   the names of the blobs' pieces
+//	32 bytes each   the aliases of the blobs' pieces
 //	the rest        the offer in SSZ: a BuilderBid, or from Gloas on a gloasOffer
 const (
 	headerTxCountAt   = 1
@@ -69,7 +69,8 @@ func newBid(attributes *Attributes, registration Registration, p payload.Payload
 	header[headerExtendedAt] = byte(len(extension))
 	commitments := make([]deneb.KZGCommitment, len(b.Blobs))
 	for i, blob := range b.Blobs {
-		header = append(header, blob.Name[:]...)
+		alias := blob.Alias()
+		header = append(header, alias[:]...)
 		commitments[i] = deneb.KZGCommitment(submission.BlobPiece(blob.Data).Commitment())
 	}
 	var offer any
@@ -109,7 +110,7 @@ func cutHeader(header []byte) (blobNames, offer []byte, err error) {
 	return header[blobNamesAt:offerAt], header[offerAt:], nil
 }
 
-// BlobNames returns the names of a bid's blobs' pieces. A truncated header has none.
+// BlobNames returns the aliases of a bid's blobs' pieces. A truncated header has none.
 func BlobNames(bid *auction.Bid) (names []auction.Hash) {
 	packed, _, _ := cutHeader(bid.Header)
 	for name := range slices.Chunk(packed, len(auction.Hash{})) {

@@ -63,19 +63,3 @@ func TestNoOneMemberCanBidTheStake(t *testing.T) {
 	}
 	knownbug.Expect(t, "D14", breach)
 }
-
-func TestABidTakesNoLessWorkForARivalsHavingItsBlob(t *testing.T) {
-	f := newFixture(eth.Fulu, 2000, 1)
-	blobsToCheck := func(builder int) int {
-		s := ethtest.NewBid(f.network, f.attributes, ethtest.Builder(builder), auction.Wei(1)).Submit(f.body)
-		_, unproven, err := f.validator.Summarise(s.Trace, s.Payload, f.attributes, f.registration)
-		require.NoError(t, err)
-		require.NoError(t, f.validator.CheckBlobs(s.Trace.Slot, s.Trace.Builder, unproven, nil))
-		return len(unproven)
-	}
-	var breach error
-	if first := blobsToCheck(0); blobsToCheck(1) < first {
-		breach = errors.New("a builder's blob is not checked if a rival has carried it, which the time to answer shows")
-	}
-	knownbug.Expect(t, "D14", breach)
-}

@@ -83,7 +83,7 @@ func (b *Blobs) start(slot auction.Slot, builder auction.PublicKey, blob payload
 		holders = placement.At(voter)
 	}
 	return b.send(slot, voter, holders, blob), func(auction.Slot, payload.Piece) bool {
-		return voter != b.self && b.ask(voter, blobRequest{Slot: slot, Builder: builder, Name: blob.Name})
+		return voter != b.self && b.ask(voter, blobRequest{Slot: slot, Builder: builder, Name: blob.Alias()})
 	}, done
 }
 
@@ -107,7 +107,7 @@ func (b *Blobs) leastBusy(voters []roster.RelayID, blob payload.Piece) (voter ro
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	first := int(blob.Name[0]) % len(voters)
+	first := int(blob.Alias()[0]) % len(voters)
 	voter = slices.MinFunc(slices.Concat(voters[first:], voters[:first]), func(x, y roster.RelayID) int { return b.checking[x] - b.checking[y] })
 	b.checking[voter]++
 	return voter, func() {
@@ -153,7 +153,7 @@ func (b *Blobs) checkInTurn(ctx context.Context, request blobRequest, blob paylo
 			return errNotNow
 		}
 		defer b.places.Release(1)
-		defer b.backlog.take(blob.Name)()
+		defer b.backlog.take(blob.Alias())()
 	}
 	starting()
 	return b.validator.CheckBlob(request.Slot, request.Builder, blob)
@@ -163,7 +163,7 @@ func (b *Blobs) checkInTurn(ctx context.Context, request blobRequest, blob paylo
 func (b *Blobs) await(ctx context.Context, t *ticket, blobs eth.NewBlobs) (done func(), err error) {
 	var names []auction.Hash
 	for _, blob := range blobs {
-		names = append(names, blob.Name)
+		names = append(names, blob.Alias())
 	}
 	return b.backlog.await(ctx, t, names, func(name auction.Hash) bool { return b.isNew(t.slot, name) })
 }

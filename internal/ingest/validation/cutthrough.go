@@ -107,7 +107,7 @@ func (c *cutThrough) note(piece payload.Piece) {
 	builder := c.job.Offer.Trace.Builder
 	bytes, check, done := c.Blobs.start(c.slot, builder, piece, c.job.Holders)
 	c.blobsLeft, c.unreported = c.blobsLeft-1, c.unreported+bytes
-	checked := c.Blobs.backlog.take(piece.Name)
+	checked := c.Blobs.backlog.take(piece.Alias())
 	c.checks.Go(func() {
 		defer done()
 		defer checked()

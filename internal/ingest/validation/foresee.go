@@ -2,6 +2,7 @@ package validation
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/guard"
@@ -29,7 +30,8 @@ func (p *Pipeline) fetch(ctx context.Context, job Job, arrived func(payload.Piec
 			Valid: func() (blobs []payload.Piece) {
 				names := p.Validator.ValidBlobs(slot)
 				p.Payloads.Use(func(c *courier.Courier) { blobs = c.Pieces(slot, names) })
-				return blobs
+				owner := p.ownerOf(job.Offer)
+				return slices.DeleteFunc(blobs, func(blob payload.Piece) bool { return blob.Owner != 0 && blob.Owner != owner })
 			},
 		}
 	}

@@ -96,17 +96,18 @@ func (p *Pipeline) run(ctx context.Context, job Job) (upload replication.Upload,
 		return upload, 0, err
 	}
 
-	ahead := p.newCutThrough(job, fork, listed)
+	ahead, private := p.newCutThrough(job, fork, listed), p.newPrivacy(job.Offer, fork)
 	defer ahead.release()
 	defer ahead.checks.Wait()
 	carried, rest, err := p.fetch(ctx, job, func(piece payload.Piece) {
 		work += pieceCost + time.Duration(len(piece.Data))*byteCost
-		ahead.take(piece)
+		ahead.take(private.own(piece))
 	})
 	defer rest.abandon()
 	if err != nil {
 		return upload, work, err
 	}
+	carried = private.ownAll(carried)
 	ahead.finish(carried)
 	upload.Pieces = len(carried)
 

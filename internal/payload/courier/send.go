@@ -68,7 +68,7 @@ func (c *Courier) Send(to placement.Placement, ref auction.Ref, note []byte, urg
 	}
 	var lacking payload.Payload
 	for i := range p {
-		manifest.Pieces[i] = KeyOf(p[i].Name)
+		manifest.Pieces[i] = KeyOf(p[i].Alias())
 		r := c.ensure(ref.Slot, manifest.Pieces[i])
 		if r.counted = true; !r.isAt(relays, urgency) {
 			lacking = append(lacking, p[i])
@@ -163,7 +163,7 @@ func (c *Courier) forward(head Message, chunk Chunk, branches []placement.Placem
 // lacking returns the pieces that are not believed to be at every one of some relays.
 func (c *Courier) lacking(head Message, relays []roster.RelayID, pieces payload.Payload) (lacking payload.Payload) {
 	for _, piece := range pieces {
-		if !c.find(head.Slot, KeyOf(piece.Name)).isAt(relays, head.Urgency) {
+		if !c.find(head.Slot, KeyOf(piece.Alias())).isAt(relays, head.Urgency) {
 			lacking = append(lacking, piece)
 		}
 	}

@@ -61,10 +61,16 @@ func (t *Table) Lendable(slot auction.Slot, builder auction.PublicKey) (names []
 	return names
 }
 
+// IsPublic reports whether a blob has been shared.
+func (t *Table) IsPublic(slot auction.Slot, name auction.Hash) bool {
+	r := t.find(slot, KeyOf(name))
+	return r != nil && r.public
+}
+
 // Pieces returns those of some pieces that are here.
-func (t *Table) Pieces(slot auction.Slot, names []auction.Hash) (pieces []payload.Piece) {
-	for _, name := range names {
-		if r := t.named(slot, name); r != nil {
+func (t *Table) Pieces(slot auction.Slot, aliases []auction.Hash) (pieces []payload.Piece) {
+	for _, alias := range aliases {
+		if r := t.find(slot, KeyOf(alias)); r.here() && r.Alias() == alias {
 			pieces = append(pieces, r.Piece)
 		}
 	}

@@ -162,7 +162,7 @@ func (t *Table) insert(key slotKey) *record {
 }
 
 func (t *Table) keep(slot auction.Slot, piece payload.Piece) *record {
-	r := t.ensure(slot, KeyOf(piece.Name))
+	r := t.ensure(slot, KeyOf(piece.Alias()))
 	if r.here() && r.Name != piece.Name {
 		r = t.insert(r.key) // another piece with this key
 	}

@@ -128,7 +128,7 @@ func (e *Endpoint) Await(ctx context.Context, slot auction.Slot, name auction.Ha
 	})
 	select {
 	case piece := <-came:
-		if piece.Name != name {
+		if piece.Alias() != name {
 			return payload.Piece{}, errors.New("another piece has that key")
 		}
 		return piece, nil

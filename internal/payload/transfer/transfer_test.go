@@ -202,3 +202,22 @@ func TestEveryManifestThatIsNotLostArrivesDespiteChaos(t *testing.T) {
 		})
 	}
 }
+
+func TestAHolderWaitsForEachOwnersCopyOfABlob(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		from, to, builder := w.start(neighbour), w.start(holder), storetest.NewBuilder(1)
+		blobs := builder.Pieces(1, blobSize)
+		blobs[0].Owner = 1
+		from.send(holder, builder.Block(7, blobs), "first")
+		w.run(oneWay)
+
+		blobs[0].Owner = 2
+		w.next(func([]byte) (time.Duration, bool) { return oneWay + courier.Grace/2, false })
+		from.send(holder, builder.Block(7, blobs), "a rival's")
+		assert.Greater(t, w.run(oneWay), blobSize)
+		assert.Equal(t, []string{"first"}, to.arrivals(), "only its manifest has come")
+		w.run(courier.Grace / 2)
+		assert.Equal(t, []string{"a rival's"}, to.arrivals())
+		assert.Zero(t, to.Stats().Refetches)
+	})
+}

@@ -16,6 +16,13 @@ var errMalformed = errors.New("malformed transfer")
 type head struct {
 	Message courier.Message
 	Sizes   []int
+	Owned   []owned `level:"7"`
+}
+
+// owned gives the owner of the piece at some position.
+type owned struct {
+	At    int
+	Owner uint64
 }
 
 func encode(m *courier.Message) [][]byte {
@@ -23,7 +30,10 @@ func encode(m *courier.Message) [][]byte {
 	if m.Chunk != nil {
 		h.Message.Chunk = &courier.Chunk{Route: m.Chunk.Route, Reaches: m.Chunk.Reaches, Manifest: m.Chunk.Manifest}
 		h.Sizes, parts = slices.Grow(h.Sizes, len(m.Chunk.Pieces)), slices.Grow(parts, len(m.Chunk.Pieces))
-		for _, p := range m.Chunk.Pieces {
+		for at, p := range m.Chunk.Pieces {
+			if p.Owner != 0 {
+				h.Owned = append(h.Owned, owned{at, p.Owner})
+			}
 			h.Sizes, parts = append(h.Sizes, len(p.Data)), append(parts, p.Data)
 		}
 	}
@@ -51,6 +61,12 @@ func decode(data []byte) (*courier.Message, error) {
 			return nil, errMalformed
 		}
 		c.Pieces[i], data = payload.NewPiece(data[:size]), data[size:]
+	}
+	for _, o := range h.Owned {
+		if o.At < 0 || o.At >= len(c.Pieces) {
+			return nil, errMalformed
+		}
+		c.Pieces[o.At].Owner = o.Owner
 	}
 	separate(c.Pieces)
 	return m, nil
