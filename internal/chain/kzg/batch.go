@@ -16,7 +16,7 @@ const BatchSize = 8
 // A batch that fails is checked again blob by blob, so a bad blob delays only its own builder's.
 type batcher struct {
 	verifier proofs.Verifier
-	lanes    *lanes
+	lanes    lanes
 
 	mu sync.Mutex
 	// open has the batch that each builder's next blob may join.
@@ -34,7 +34,7 @@ type batch struct {
 	done     chan struct{}
 }
 
-func newBatcher(verifier proofs.Verifier, lanes *lanes) *batcher {
+func newBatcher(verifier proofs.Verifier, lanes lanes) *batcher {
 	return &batcher{verifier: verifier, lanes: lanes, open: map[auction.PublicKey]*batch{}}
 }
 
@@ -78,16 +78,12 @@ func (b *batcher) shut(full *batch) {
 }
 
 func (b *batcher) run(ctx context.Context, waiting *batch) {
-	var first sync.Once
 	_ = b.lanes.run(ctx, func() error { // fails only once nobody waits
 		b.mu.Lock()
 		b.shut(waiting)
 		b.mu.Unlock()
-		verdicts := b.judge(waiting.blobs)
-		first.Do(func() {
-			waiting.verdicts = verdicts
-			close(waiting.done)
-		})
+		waiting.verdicts = b.judge(waiting.blobs)
+		close(waiting.done)
 		return nil
 	})
 }

@@ -37,7 +37,7 @@ func batchesOf(t *testing.T, blobs string) []string {
 	t.Helper()
 	var verifier letters
 	synctest.Test(t, func(t *testing.T) {
-		b := newBatcher(&verifier, newLanes(1))
+		b := newBatcher(&verifier, newLanes(1, 1))
 		var callers sync.WaitGroup
 		for blob := range strings.FieldsSeq(blobs) {
 			callers.Go(func() {

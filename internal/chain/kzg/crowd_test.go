@@ -26,7 +26,7 @@ func (noZeros) Cells(blobs ...proofs.Blob) error {
 }
 
 func TestEachOfACrowdGetsItsOwnVerdictWhileOthersGiveUp(t *testing.T) {
-	b := newBatcher(noZeros{}, newLanes(3))
+	b := newBatcher(noZeros{}, newLanes(3, 4))
 	var callers sync.WaitGroup
 	for caller := range 64 {
 		callers.Go(func() {

@@ -1,10 +1,10 @@
-// Package kzg checks the proofs that come with blobs, in batches. A batch uses one
-// core, and batches take the last core only while nothing else wants it.
+// Package kzg checks the proofs that come with blobs, in batches. A batch uses one core.
 package kzg
 
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 
 	"github.com/tollgate-relay/tollgate/internal/base/cores"
@@ -16,7 +16,7 @@ import (
 // ErrNoTime says nothing about the blob.
 var ErrNoTime = errors.New("the relay could not check blobs in time: it is short of CPU")
 
-var shared = sync.OnceValue(func() *batcher { return newBatcher(proofs.New(), newLanes(cores.Count())) })
+var shared = sync.OnceValue(func() *batcher { return newBatcher(proofs.New(), newLanes(cores.Count(), runtime.GOMAXPROCS(0))) })
 
 // Verify checks a builder's piece, which has its fork's length. It waits until ctx ends.
 func Verify(ctx context.Context, fork submission.Fork, builder auction.PublicKey, piece submission.BlobPiece) error {

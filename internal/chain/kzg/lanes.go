@@ -2,50 +2,23 @@ package kzg
 
 import "context"
 
-// lastCoreNice leaves other threads nine tenths of a core that they want. A thread of still lower
-// priority could starve on a full machine, and the garbage collector would wait for it.
-const lastCoreNice = 10
+// lanes bound the checks that run at once. None has a low priority: a thread that the kernel
+// leaves waiting keeps Go's timers, queued goroutines and garbage collector waiting with it.
+type lanes chan struct{}
 
-// lanes spread checks over the cores. The last core is kept for headers and votes, and checks get only its idle time.
-type lanes struct {
-	busy chan struct{}
-	// last is nil on a single core.
-	last chan func()
-}
+// newLanes uses every core, but leaves one of Go's threads for headers and votes.
+func newLanes(cores, threads int) lanes { return make(lanes, max(min(cores, threads-1), 1)) }
 
-func newLanes(cores int) *lanes {
-	l := &lanes{busy: make(chan struct{}, max(cores-1, 1))}
-	if cores > 1 {
-		l.last = make(chan func())
-		inIdleTime(lastCoreNice, func() {
-			for check := range l.last {
-				check()
-			}
-		})
-	}
-	return l
-}
-
-// run may call check twice at once: if the last core is slow, the next one to come free starts over.
-func (l *lanes) run(ctx context.Context, check func() error) error {
+func (l lanes) run(ctx context.Context, check func() error) error {
 	select {
-	case l.busy <- struct{}{}:
-	default:
-		done := make(chan error, 1)
+	case l <- struct{}{}:
+	default: // a free lane is taken even if the time is up
 		select {
-		case l.busy <- struct{}{}:
+		case l <- struct{}{}:
 		case <-ctx.Done():
 			return ErrNoTime
-		case l.last <- func() { done <- check() }:
-			select {
-			case l.busy <- struct{}{}:
-			case <-ctx.Done():
-				return ErrNoTime
-			case err := <-done:
-				return err
-			}
 		}
 	}
-	defer func() { <-l.busy }()
+	defer func() { <-l }()
 	return check()
 }
