@@ -39,7 +39,7 @@ func (a *API) timingOf(r *http.Request, slot auction.Slot, auth eth.RequestAuth)
 	network, now := a.backend.Network(), a.backend.Now()
 	t := timing{sent: sentAt(r, network.SlotStart(slot))}
 	if t.began = cmp.Or(t.sent, now); t.began.Sub(now) > maxTimeout {
-		return t, auction.Refuse(auction.Unavailable, "Date-Milliseconds is %v ahead of this relay's time, so check your clock", t.began.Sub(now).Round(time.Millisecond))
+		return t, t.tooFarAhead(now)
 	}
 	switch t.timeout, t.hasTimeout = milliseconds(r.Header.Get("X-Timeout-Ms")); {
 	case t.hasTimeout:
@@ -73,11 +73,23 @@ func (a *API) awaitMoment(r *http.Request, t timing) (time.Time, error) {
 	moment := earliest(t.wanted, t.began.Add(min(t.timeout, maxTimeout))).Add(-replyMargin)
 	if !t.hasDelay || !moment.After(t.began) {
 		if early := t.began.Sub(a.backend.Now()) - provableAhead; early > 0 {
-			return t.sent, web.PayAfter(r, early, web.RequestCost)
+			return t.sent, a.hold(r, t, early)
 		}
 		return t.sent, nil
 	}
-	return moment, web.PayAfter(r, moment.Sub(a.backend.Now()), web.RequestCost)
+	return moment, a.hold(r, t, moment.Sub(a.backend.Now()))
+}
+
+// hold refuses at once if the caller would have given up by the end.
+func (a *API) hold(r *http.Request, t timing, wait time.Duration) error {
+	if t.hasTimeout && wait > t.timeout {
+		return t.tooFarAhead(a.backend.Now())
+	}
+	return web.PayAfter(r, wait, web.RequestCost)
+}
+
+func (t timing) tooFarAhead(now time.Time) error {
+	return auction.Refuse(auction.Unavailable, "Date-Milliseconds is %v ahead of this relay's time, so check your clock", t.began.Sub(now).Round(time.Millisecond))
 }
 
 // milliseconds reads a hint, so a proposer that garbles it is served as one that left it out.

@@ -17,6 +17,7 @@ import (
 )
 
 func TestAHeaderIsHeldUntilOneMomentWithinTheCallersTime(t *testing.T) {
+	const refused = -1
 	// Times are milliseconds after the slot's start.
 	for name, c := range map[string]struct {
 		delay, timeout            string
@@ -31,8 +32,11 @@ func TestAHeaderIsHeldUntilOneMomentWithinTheCallersTime(t *testing.T) {
 		"a short timeout":          {"800", "500", 100, 110, 400, 290},
 		"no time to spare":         {"800", "150", 0, 10, 0, 0},
 		"no stated timeout":        {"2000", "", 0, 10, 750, 740},
-		"a clock that is ahead":    {"2000", "950", 900, 10, 1650, 1640},
+		"a clock that is ahead":    {"2000", "950", 200, 10, 950, 940},
+		"a clock too far ahead":    {"2000", "950", 900, 10, refused, 0},
 		"that clock with no delay": {"", "950", 900, 10, 900, 840},
+		"and with less time":       {"", "800", 900, 10, refused, 0},
+		"and with no stated time":  {"", "", 1200, 10, 1200, 1140},
 		"a clock just ahead":       {"2000", "950", 40, 0, 790, 790},
 		"a relay that is behind":   {"2000", "950", 70, 0, 820, 820},
 		"past the last call":       {"9000", "9000", 1000, 1010, 1800, 790},
@@ -54,7 +58,12 @@ func TestAHeaderIsHeldUntilOneMomentWithinTheCallersTime(t *testing.T) {
 				request.Header.Set("Date-Milliseconds", fmt.Sprint(at(c.sent).UnixMilli()))
 				request.Header.Set("X-Timeout-Ms", c.timeout)
 				mux.ServeHTTP(reply, request)
-				require.Equal(t, http.StatusNoContent, reply.Code)
+				if c.asOf == refused {
+					require.Equal(t, http.StatusServiceUnavailable, reply.Code)
+					require.Contains(t, reply.Body.String(), "check your clock")
+				} else {
+					require.Equal(t, http.StatusNoContent, reply.Code)
+				}
 				require.WithinDuration(t, at(c.arrives+c.held), time.Now(), 0)
 			})
 		})
