@@ -16,11 +16,11 @@ const (
 	clockMemory = 4500 * time.Millisecond
 )
 
-// settledAgreement turns to the rounds before the bursts if each slot's last came too late to be served.
+// settledAgreement also convicts on a quiet round, but only a round after a burst is evidence that relays settle.
 func settledAgreement(x *evidence.Index, c *Check) {
-	if judgeSettled(x, c, history.Settled); c.Judged == 0 {
-		judgeSettled(x, c, history.Probe)
-	}
+	judgeSettled(x, c, history.Probe)
+	c.Judged = 0
+	judgeSettled(x, c, history.Settled)
 }
 
 func judgeSettled(x *evidence.Index, c *Check, kind history.AskKind) {

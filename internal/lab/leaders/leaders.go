@@ -38,6 +38,8 @@ type Figures struct {
 	Stuck, Missed int
 	// Of the Burst, counted once for each relay, NoBid is how long there was none to serve.
 	Burst, NoBid time.Duration
+	// Unoffered is the rest of the bursts, before their auctions' first offers.
+	Unoffered time.Duration
 	// Changed counts the Auctions that another builder would have won, had all bids been firm.
 	Auctions, Changed int
 }
@@ -59,9 +61,10 @@ func (f *Figures) Add(offers []*Offer, relays [][]Sight, burstFrom, burstTo time
 		}
 	}
 	// An auction that a reorg opens has no part in the burst until then.
-	burstFrom = min(max(burstFrom, offers[0].At), burstTo)
+	offeredFrom := min(max(burstFrom, offers[0].At), burstTo)
 	for _, sights := range relays {
-		f.addBurst(sights, burstFrom+lag, burstTo+lag)
+		f.Unoffered += offeredFrom - burstFrom
+		f.addBurst(sights, offeredFrom+lag, burstTo+lag)
 	}
 }
 
@@ -166,6 +169,11 @@ func (f *Figures) addBurst(sights []Sight, from, to time.Duration) {
 // NoBidShare returns the share of the bursts in which a relay had no bid.
 func (f *Figures) NoBidShare() float64 { return float64(f.NoBid) / float64(max(f.Burst, 1)) }
 
+// WholeNoBidShare also counts the time before an auction's first offer, as after a reorg.
+func (f *Figures) WholeNoBidShare() float64 {
+	return float64(f.NoBid+f.Unoffered) / float64(max(f.Burst+f.Unoffered, 1))
+}
+
 // Quantile returns the time that a share of some are within, or zero if there are none.
 func Quantile(times []time.Duration, share float64) time.Duration {
 	if len(times) == 0 {
@@ -179,6 +187,6 @@ func (f *Figures) String() string {
 		return fmt.Sprintf("p50 %d ms, p99 %d ms, slowest %d ms of %d", Quantile(times, 0.5).Milliseconds(), Quantile(times, 0.99).Milliseconds(), Quantile(times, 1).Milliseconds(), len(times))
 	}
 	return fmt.Sprintf("a lowered bid is gone everywhere: %s, and %d never\na best bid is everywhere: %s, and %d never\n"+
-		"no bid in %.2f%% of the bursts; replacing changed the winning builder in %d of %d auctions\n",
-		spread(f.Gone), f.Stuck, spread(f.Everywhere), f.Missed, 100*f.NoBidShare(), f.Changed, f.Auctions)
+		"no bid in %.2f%% of the bursts, or %.2f%% with the time before any offer; replacing changed the winning builder in %d of %d auctions\n",
+		spread(f.Gone), f.Stuck, spread(f.Everywhere), f.Missed, 100*f.NoBidShare(), 100*f.WholeNoBidShare(), f.Changed, f.Auctions)
 }

@@ -32,4 +32,5 @@ func TestABurstCountsFromItsAuctionsFirstOffer(t *testing.T) {
 	var f leaders.Figures
 	f.Add([]*leaders.Offer{first}, [][]leaders.Sight{{{At: 2300 * time.Millisecond, Leader: first}}}, 0, 3*time.Second)
 	require.Equal(t, []time.Duration{time.Second, 100 * time.Millisecond}, []time.Duration{f.Burst, f.NoBid})
+	require.InDelta(t, 0.7, f.WholeNoBidShare(), 1e-9)
 }

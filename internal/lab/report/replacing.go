@@ -16,6 +16,7 @@ type Replacing struct {
 	LoweredGone     Latency `json:"lowered_gone_ms"`
 	BidToEverywhere Latency `json:"bid_to_everywhere_ms"`
 	NoBidShare      float64 `json:"no_bid_share"`
+	WholeNoBidShare float64 `json:"whole_no_bid_share"`
 	Auctions        int     `json:"auctions"`
 	WinnerChanged   int     `json:"winner_changed"`
 }
@@ -55,7 +56,7 @@ func replacing(x *evidence.Index) *Replacing {
 		}
 		return t.summary(&x.Run)
 	}
-	return &Replacing{summary(f.Gone, f.Stuck), summary(f.Everywhere, f.Missed), f.NoBidShare(), f.Auctions, f.Changed}
+	return &Replacing{summary(f.Gone, f.Stuck), summary(f.Everywhere, f.Missed), f.NoBidShare(), f.WholeNoBidShare(), f.Auctions, f.Changed}
 }
 
 // offersOf returns the honest bids that had a chance, and every bid by its rank.
@@ -91,6 +92,6 @@ func (r *Replacing) targets(everywhereLimit float64) []Target {
 
 func (r *Replacing) summary() string {
 	return fmt.Sprintf("A best bid reached every relay in %.0f ms at the median, and %.0f ms at p99. A lowered one was gone in %.0f and %.0f ms.\n"+
-		"Replacing changed the winning builder in %d of %d auctions, and left %.2f%% of the bursts with no bid.\n",
-		r.BidToEverywhere.P50, r.BidToEverywhere.P99, r.LoweredGone.P50, r.LoweredGone.P99, r.WinnerChanged, r.Auctions, 100*r.NoBidShare)
+		"Replacing changed the winning builder in %d of %d auctions, and left %.2f%% of the bursts with no bid, or %.2f%% with the time before any offer.\n",
+		r.BidToEverywhere.P50, r.BidToEverywhere.P99, r.LoweredGone.P50, r.LoweredGone.P99, r.WinnerChanged, r.Auctions, 100*r.NoBidShare, 100*r.WholeNoBidShare)
 }

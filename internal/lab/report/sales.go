@@ -21,6 +21,8 @@ type Sales struct {
 	// NoBid has the other slots that went unsold, because no bid on the proposer's parent was sent in time to be saved.
 	NoBid []uint64 `json:"no_bid"`
 	Share *float64 `json:"share"`
+	// WholeShare is Share with the slots of NoBid and NoQuorum counted as unsold.
+	WholeShare *float64 `json:"whole_share"`
 	// Value is the mean share of the best bid that a slot fetched. An unsold one counts as 0.
 	Value *float64 `json:"value_share"`
 }
@@ -57,6 +59,7 @@ func sales(x *evidence.Index) Sales {
 	}
 	s.Offered = s.Sold + len(s.Unsold)
 	s.Share, s.Value = ratio(s.Sold, s.Offered), ratio(fetched, float64(s.Offered))
+	s.WholeShare = ratio(s.Sold, s.Offered+len(s.NoBid)+s.NoQuorum)
 	return s
 }
 
@@ -85,7 +88,10 @@ func (s Sales) Summary() string {
 		text += fmt.Sprintf("Slots lost with no bid sent in time: %v. ", s.NoBid)
 	}
 	if s.NoQuorum > 0 {
-		text += fmt.Sprintf("Slots lost with no quorum: %d.", s.NoQuorum)
+		text += fmt.Sprintf("Slots lost with no quorum: %d. ", s.NoQuorum)
+	}
+	if len(s.NoBid)+s.NoQuorum > 0 {
+		text += fmt.Sprintf("With those, %.2f%% were sold.", *s.WholeShare*100)
 	}
 	return strings.TrimSpace(text)
 }

@@ -17,19 +17,19 @@ func TestOnlyTheLackOfAQuorumExcusesAnUnsoldSlot(t *testing.T) {
 	sent := func(at int) history.Delivery {
 		return history.Delivery{Call: ht.Call("a", at, at+100, history.NoAnswer), Block: ht.Block(30)}
 	}
-	unsold := report.Sales{Offered: 1, Unsold: []uint64{ht.Slot}, Share: new(0.0), Value: new(0.0)}
+	unsold := report.Sales{Offered: 1, Unsold: []uint64{ht.Slot}, Share: new(0.0), WholeShare: new(0.0), Value: new(0.0)}
 	for name, c := range map[string]struct {
 		records []history.Record
 		want    report.Sales
 	}{
 		"a lower bid sold": {
 			[]history.Record{served, signed, history.Publication{At: ht.At(900), Block: ht.Block(30)}},
-			report.Sales{Offered: 1, Sold: 1, Share: new(1.0), Value: new(0.75)},
+			report.Sales{Offered: 1, Sold: 1, Share: new(1.0), WholeShare: new(1.0), Value: new(0.75)},
 		},
 		"refused":            {[]history.Record{refused}, unsold},
 		"one region down":    {[]history.Record{refused, ht.Fault(history.Kill, 0, 5000, "a")}, unsold},
 		"two down in turn":   {[]history.Record{refused, ht.Fault(history.Kill, 0, 550, "a"), ht.Fault(history.Kill, 550, 900, "b")}, unsold},
-		"two regions down":   {[]history.Record{refused, ht.Fault(history.Kill, 0, 5000, "a", "b")}, report.Sales{NoQuorum: 1}},
+		"two regions down":   {[]history.Record{refused, ht.Fault(history.Kill, 0, 5000, "a", "b")}, report.Sales{NoQuorum: 1, WholeShare: new(0.0)}},
 		"not delivered":      {[]history.Record{served, signed, sent(800)}, unsold},
 		"the block was late": {[]history.Record{served, signed, sent(6000)}, report.Sales{}},
 	} {
@@ -44,8 +44,9 @@ func TestASlotWhoseBidsCameTooLateIsStillReported(t *testing.T) {
 	h := &history.History{Run: ht.Healthy().Run}
 	h.Add(ht.Bid(ht.Call("a", 400, 550, history.OK), 30), ht.Ask(ht.Call("a", 500, 510, history.NoBid), history.Proposer, 0))
 	sales := report.Build(h).Sales
-	require.Equal(t, report.Sales{NoBid: []uint64{ht.Slot}}, sales)
+	require.Equal(t, report.Sales{NoBid: []uint64{ht.Slot}, WholeShare: new(0.0)}, sales)
 	require.Contains(t, sales.Summary(), "no bid sent in time")
+	require.Contains(t, sales.Summary(), "0.00% were sold")
 }
 
 func TestNoSlotIsCalledUnsoldForWantOfTheChainsHistory(t *testing.T) {
