@@ -295,6 +295,17 @@ func TestEmptyHistoryProvesNothing(t *testing.T) {
 	}
 }
 
+func TestQuietRoundsAreNoEvidenceThatRelaysSettle(t *testing.T) {
+	verdict := judge(func(h *history.History) {
+		for _, ask := range h.Asks {
+			if ask.Kind == history.Settled {
+				ask.Kind, ask.Round = history.Probe, 99
+			}
+		}
+	})
+	require.Zero(t, verdict.Check("settled_agreement").Judged)
+}
+
 func TestTheSummaryClaimsOnlyThePromisesThatWereTested(t *testing.T) {
 	verdict := check.Judge(ht.Healthy())
 	require.Equal(t, "PASS: no promise was violated. P1, P2, P3, P4, P5, P6 held. The run did not test P7, P8, P9.", verdict.Summary())
