@@ -38,18 +38,25 @@ func (c *Client) SavedBid(ctx context.Context, slot Slot, blockHash Hash) ([]byt
 // SavedBid reads back one of key's saved bids from any relay of the network,
 // as the SSZ bytes of its submission. It needs no stream.
 func (d Dialer) SavedBid(ctx context.Context, relayURL string, key *SecretKey, slot Slot, blockHash Hash) ([]byte, error) {
-	return d.askAboutBid(ctx, relayURL, stream.SavedBidPath, slot, blockHash, stream.SignPermit(key, slot, blockHash, permitExpiry()))
+	return d.askAboutBid(ctx, relayURL, stream.SavedBidPath, slot, blockHash, "", stream.SignPermit(key, slot, blockHash, permitExpiry()))
+}
+
+// NthSavedBid is SavedBid for a block that the builder has bid several times. It counts
+// from 1 for the best, and fails with UnknownBid after the last.
+func (c *Client) NthSavedBid(ctx context.Context, slot Slot, blockHash Hash, nth int) ([]byte, error) {
+	permit := stream.SignPermit(c.key, slot, blockHash, permitExpiry())
+	return c.dialer.askAboutBid(ctx, c.relayURL, stream.SavedBidPath, slot, blockHash, fmt.Sprint("?nth=", nth), permit)
 }
 
 // permitExpiry is halfway to the limit, which leaves the same room for a fast clock as for a slow one.
 func permitExpiry() time.Time { return time.Now().Add(stream.MaxPermitLife / 2) }
 
-func (d Dialer) askAboutBid(ctx context.Context, relayURL, path string, slot Slot, blockHash Hash, permit string) ([]byte, error) {
+func (d Dialer) askAboutBid(ctx context.Context, relayURL, path string, slot Slot, blockHash Hash, query, permit string) ([]byte, error) {
 	relay, err := parseEndpoint(relayURL)
 	if err != nil {
 		return nil, err
 	}
-	target := fmt.Sprintf("%s%s/%d/%s", relay.base, path, slot, blockHash)
+	target := fmt.Sprintf("%s%s/%d/%s%s", relay.base, path, slot, blockHash, query)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
 	if err != nil {
 		return nil, err

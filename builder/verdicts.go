@@ -19,7 +19,7 @@ func (c *Client) Verdicts(ctx context.Context, slot Slot, blockHash Hash) (*Verd
 // A *RefusedError has the code UnknownBid only if the bid reached no relay.
 func (d Dialer) Verdicts(ctx context.Context, relayURL string, key *SecretKey, slot Slot, blockHash Hash) (*Verdicts, error) {
 	permit := stream.SignVerdictsPermit(key, d.Authorization, slot, blockHash, permitExpiry())
-	body, err := d.askAboutBid(ctx, relayURL, stream.VerdictsPath, slot, blockHash, permit)
+	body, err := d.askAboutBid(ctx, relayURL, stream.VerdictsPath, slot, blockHash, "", permit)
 	if err != nil {
 		return nil, err
 	}

@@ -47,8 +47,8 @@ type Backend interface {
 	Transactions(auction.Slot, auction.PublicKey, payload.Payload)
 	// SavedBid returns a bid of the given builder, whom the API has
 	// authenticated. Another builder's bid must be refused exactly as a missing
-	// one is, with auction.UnknownBid.
-	SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error)
+	// one is, with auction.UnknownBid. Nth, if set, picks one of several for the block, from 1 for the best.
+	SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey, nth int) (payload.Payload, error)
 	// Verdicts says what became of a bid of the given builder, whom the API has authenticated at the asker's address.
 	Verdicts(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey, asker string) (*stream.Verdicts, error)
 	// ConfirmRegistrations makes sure that RegistrationFor is not behind a quorum for some duties, or refuses.

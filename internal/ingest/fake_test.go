@@ -85,7 +85,10 @@ func (b *fakeBackend) Transactions(_ auction.Slot, _ auction.PublicKey, pieces p
 	b.aheadBytes.Add(int64(pieces.Size()))
 }
 
-func (b *fakeBackend) SavedBid(_ context.Context, slot auction.Slot, hash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {
+func (b *fakeBackend) SavedBid(_ context.Context, slot auction.Slot, hash auction.Hash, builder auction.PublicKey, nth int) (payload.Payload, error) {
+	if nth > 1 {
+		return nil, auction.Refuse(auction.UnknownBid, "each block has one bid")
+	}
 	return b.savedBid(slot, hash, builder)
 }
 

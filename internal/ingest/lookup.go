@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -78,13 +79,17 @@ func (a *API) savedBid(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	nth, err := nthIn(r)
+	if err != nil {
+		return err
+	}
 	queue := a.readingBack
 	if archive, ok := a.backend.(Archive); ok && archive.IsArchived(slot) {
 		queue = a.readingArchive
 	}
 	var pieces payload.Payload
 	err = queue.Run(r.Context(), web.ClientOf(r), func() (err error) {
-		pieces, err = a.backend.SavedBid(r.Context(), slot, blockHash, builder)
+		pieces, err = a.backend.SavedBid(r.Context(), slot, blockHash, builder, nth)
 		return err
 	})
 	if err != nil {
@@ -103,6 +108,15 @@ func (a *API) savedBid(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Cache-Control", "no-store")
 	web.WriteVersioned(w, fork, true, eth.JoinSSZ(fork, pieces))
 	return nil
+}
+
+func nthIn(r *http.Request) (int, error) {
+	query := r.URL.Query()
+	nth, err := strconv.Atoi(query.Get("nth"))
+	if query.Has("nth") && (err != nil || nth < 1) {
+		return 0, auction.Refuse(auction.Malformed, "nth must be a number, from 1 for the best bid")
+	}
+	return nth, nil
 }
 
 // holdReply claims the memory of a saved bid on its way back. A builder that is slow to read it may lose it to another.

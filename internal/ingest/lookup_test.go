@@ -130,3 +130,17 @@ func TestAPermitGoesByNetworkTime(t *testing.T) {
 	backend.CutOff.Store(true)
 	readBack(time.Now()).RequireRefusal(t, 503, "unavailable")
 }
+
+func TestAReadBackCanNameABidsPlace(t *testing.T) {
+	bid := submission(0, 100, largeBody())
+	client := serve(t, holding(bid), ingest.Limits{}).dial(t, 0)
+	got, err := client.NthSavedBid(t.Context(), bid.Trace.Slot, bid.Trace.BlockHash, 1)
+	require.NoError(t, err)
+	require.Equal(t, bid.SSZ(), got)
+	for nth, code := range map[int]auction.Code{0: auction.Malformed, -1: auction.Malformed, 2: auction.UnknownBid} {
+		_, err := client.NthSavedBid(t.Context(), bid.Trace.Slot, bid.Trace.BlockHash, nth)
+		var refused *builder.RefusedError
+		require.ErrorAs(t, err, &refused)
+		require.Equal(t, code, refused.Code)
+	}
+}

@@ -219,9 +219,9 @@ func (r *Relay) Transactions(slot auction.Slot, builder auction.PublicKey, trans
 }
 
 // SavedBid implements ingest.Backend.
-func (r *Relay) SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) (payload.Payload, error) {
+func (r *Relay) SavedBid(ctx context.Context, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey, nth int) (payload.Payload, error) {
 	_, p, err := r.askForPayload(ctx, func(request host.RequestID) node.Event {
-		return node.ReadBack{Request: request, Slot: slot, BlockHash: blockHash, Builder: builder}
+		return node.ReadBack{Request: request, Slot: slot, BlockHash: blockHash, Builder: builder, Nth: nth}
 	})
 	return p, r.unlessExpired(ctx, slot, err)
 }

@@ -68,6 +68,8 @@ func (r *Relay) perform(effect host.Effect) {
 		r.look(e)
 	case delivery.Examine:
 		go r.examine(e)
+	case delivery.Keep:
+		go r.keepSale(e)
 	case delivery.Pin:
 		r.payloads.Soon(func(c *courier.Courier) { c.Pin(e.Bid.Ref()) })
 		go r.contentsOf(e.Block, e.Bid)

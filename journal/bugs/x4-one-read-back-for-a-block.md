@@ -1,9 +1,9 @@
-# X4: of several acknowledged bids for one block, one is read back (open)
+# X4: of several acknowledged bids for one block, one was read back
 
-**Found by** a tester (a model), who sent one Gloas block in both layouts. Two values do the same.
+**Found by** a tester (a model), who sent one Gloas block in both layouts. Two values did the same.
 
-**Cause.** A read-back and its permit name only the slot and the block hash. All the bids are stored, and the relay picks the delivered one or the best.
+**Cause.** A read-back named only the slot and the block hash. All the bids were stored, and the relay picked the delivered one or the best.
 
-**Not tried.** Let the request name the bid, too.
+**Fix.** `?nth=` names a bid by its place, from 1 for the best. Builders are not told bids' ids, and a value does not tell two layouts apart. The relay says that there are no more only once every voter has answered.
 
-**Test.** `TestEachAcknowledgedBidForOneBlockCanBeReadBack` is expected to fail.
+**Tests.** `TestEachAcknowledgedBidForOneBlockCanBeReadBack`, which now asks by place, and `TestAReadBackCanNameABidsPlace`.

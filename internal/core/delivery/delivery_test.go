@@ -235,7 +235,7 @@ func TestClaimsMergeInAnyOrder(t *testing.T) {
 func TestAReadBackIsTheDeliveredBidOrElseTheBest(t *testing.T) {
 	for delivered, want := range map[auction.Hash]*auction.Bid{{}: bidOf(3), bidOf(2).ID: bidOf(2)} {
 		b := newBench()
-		b.step(func() { b.ReadBack(1, key.Slot, auction.Hash{}, auction.PublicKey{}) })
+		b.step(func() { b.ReadBack(1, key.Slot, auction.Hash{}, auction.PublicKey{}, 0) })
 		b.votersHold(message.Located{Delivered: delivered}, bidOf(1), bidOf(3), bidOf(2))
 		require.Equal(t, []*message.Fetch{{Ref: want.Ref(), ReadBack: true}}, sent[*message.Fetch](b))
 	}
@@ -243,7 +243,7 @@ func TestAReadBackIsTheDeliveredBidOrElseTheBest(t *testing.T) {
 
 func TestASlowReadBackAsksFewHolders(t *testing.T) {
 	b := newBench()
-	b.step(func() { b.ReadBack(1, key.Slot, auction.Hash{}, auction.PublicKey{}) })
+	b.step(func() { b.ReadBack(1, key.Slot, auction.Hash{}, auction.PublicKey{}, 0) })
 	b.votersHold(message.Located{}, bidOf(1))
 	b.runFor(readBackLimit)
 	require.GreaterOrEqual(t, len(sent[*message.Fetch](b)), 3, "a holder may be dead")

@@ -56,6 +56,9 @@ type Examine struct {
 	Roster roster.Fingerprint
 }
 
+// Keep asks for a sale to be written to disk, which nothing waits for. If it has no row at a later start, it is given to Kept.
+type Keep struct{ Sale message.Sale }
+
 // Followed is news of how an attempt at a block on the chain went.
 type Followed struct {
 	Block   SignedBlock

@@ -150,10 +150,12 @@ func (d *Deliverer) askVoters(s *search, settled func(roster.RelayID) bool) (ask
 
 // deniedByAll reports whether the replies rule out a stored bid. It has a holder in every
 // quorum, but lost disks can leave its last copy anywhere, so every voter must deny it, even one that has lost its seat.
-func (d *Deliverer) deniedByAll(s *search) bool {
+func (d *Deliverer) deniedByAll(s *search) bool { return len(s.bids) == 0 && d.heardAll(s) }
+
+func (d *Deliverer) heardAll(s *search) bool {
 	silent := slices.ContainsFunc(slices.Concat(d.Roster.AllVoters(), d.Roster.Unseated()), func(id roster.RelayID) bool { return !s.replied(id) })
 	partial := s.anyReply(func(reply *message.Located) bool { return reply.Partial })
-	return len(s.bids) == 0 && !silent && !partial && !d.node.Fenced(s.question.Slot)
+	return !silent && !partial && !d.node.Fenced(s.question.Slot)
 }
 
 // LookedUp reports the bids that a Lookup found on disk, and the one recorded as delivered, if any.

@@ -23,12 +23,14 @@ var (
 )
 
 // readBack returns a saved bid to its builder. Of several for one block
-// it is the one that was delivered, or else the best.
+// it is the one that was delivered, or else the best, unless the builder names another.
 type readBack struct {
 	request host.RequestID
 	search  *search
-	chosen  *auction.Bid
-	fetch   fetch
+	// nth, if set, is the place of the one that is wanted, from 1 for the best.
+	nth    int
+	chosen *auction.Bid
+	fetch  fetch
 }
 
 func (r *readBack) isChosen(bid *auction.Bid) bool { return r.chosen != nil && isSame(bid, r.chosen) }
@@ -41,12 +43,12 @@ func (r *readBack) whyLate() *auction.Refusal {
 }
 
 // ReadBack fetches a builder's own bid, from any slot.
-func (d *Deliverer) ReadBack(request host.RequestID, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey) {
+func (d *Deliverer) ReadBack(request host.RequestID, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey, nth int) {
 	if len(d.readBacks) >= maxReadBacks {
 		d.Refuse(request, manyReadBacks)
 		return
 	}
-	r := &readBack{request: request, search: d.newSearch(slot, blockHash, func(bid *auction.Bid) bool { return bid.Rank.Builder == builder && !bid.Pledged })}
+	r := &readBack{request: request, nth: nth, search: d.newSearch(slot, blockHash, func(bid *auction.Bid) bool { return bid.Rank.Builder == builder && !bid.Pledged })}
 	r.search.hints = nil // holders will have answered by the time that a bid is chosen
 	// Read-backs come in numbers, and each holder that is asked sends the whole
 	// payload. On a full link, hedging briskly would only make every one later.
@@ -59,7 +61,7 @@ func (d *Deliverer) advanceReadBack(r *readBack) (finished bool) {
 	switch s := r.search; {
 	case r.fetch.bid != nil:
 		d.Emit(host.Answer{Request: r.request, Bid: r.fetch.bid})
-	case d.deniedByAll(s):
+	case d.heardAll(s) && len(s.bids) < max(r.nth, 1):
 		// Voters that have restarted are never sure of old slots, so a read-back takes
 		// their word. A proposer must not: it would give up its slot.
 		d.Refuse(r.request, unknownBid)
@@ -68,7 +70,7 @@ func (d *Deliverer) advanceReadBack(r *readBack) (finished bool) {
 	default:
 		d.askVoters(s, s.denies)
 		if r.chosen == nil {
-			r.chosen = d.choose(s)
+			r.chosen = d.choose(s, r.nth)
 		}
 		d.fetchPayload(&r.fetch, s, r.isChosen)
 		return false
@@ -77,7 +79,10 @@ func (d *Deliverer) advanceReadBack(r *readBack) (finished bool) {
 }
 
 // choose returns the bid to read back, or nil if it is too soon to say.
-func (d *Deliverer) choose(s *search) *auction.Bid {
+func (d *Deliverer) choose(s *search, nth int) *auction.Bid {
+	if nth > 0 {
+		return d.chooseNth(s, nth)
+	}
 	if !d.Roster.IsQuorum(s.replied) && !d.Due(s.question.Asked.At+choosePatience) {
 		return nil
 	}
@@ -94,4 +99,12 @@ func (d *Deliverer) choose(s *search) *auction.Bid {
 		}
 	}
 	return s.best(held)
+}
+
+// chooseNth waits for every voter if it can, since a bid that is on few disks moves the others' places.
+func (d *Deliverer) chooseNth(s *search, nth int) *auction.Bid {
+	if nth <= len(s.bids) && (d.heardAll(s) || d.Due(s.question.Asked.At+choosePatience) && d.Roster.IsQuorum(s.replied)) {
+		return s.bids[nth-1]
+	}
+	return nil
 }

@@ -32,6 +32,8 @@ type recording struct {
 	startedAt time.Duration
 	// standIn is set if another relay has most likely seen to it. This one asks its own records first.
 	standIn bool
+	// kept is set if the sale is from an earlier run, so that any row was made with better knowledge.
+	kept bool
 }
 
 // Served notes that a bid's header has been given out. Those after a claim came too late to be signed.
@@ -64,9 +66,9 @@ func (d *Deliverer) record(t turn, bid *auction.Bid, s *search, worth auction.Sp
 }
 
 // standIn records a sale unless it has a row.
-func (d *Deliverer) standIn(sale message.Sale) {
+func (d *Deliverer) standIn(sale message.Sale, kept bool) {
 	s := d.searchFor(sale)
-	d.recordings = append(d.recordings, &recording{search: s, worth: sale.Worth, startedAt: d.Now, standIn: true})
+	d.recordings = append(d.recordings, &recording{search: s, worth: sale.Worth, startedAt: d.Now, standIn: true, kept: kept})
 	d.Send(host.Direct(d.Self.ID), &s.question)
 }
 
@@ -84,6 +86,9 @@ func (d *Deliverer) advanceRecording(r *recording) (finished bool) {
 			return false
 		}
 		r.standIn, r.startedAt = false, d.Now
+	}
+	if r.kept && s.anyReply(func(reply *message.Located) bool { return reply.Delivered != auction.Hash{} }) {
+		return true
 	}
 	if copies := d.unmarkedSales(r); copies != nil {
 		if sold := d.traceOf(copies); sold != nil && d.Due(r.startedAt+recordPatience) && d.Roster.IsQuorum(s.replied) {

@@ -43,6 +43,9 @@ func (d *Deliverer) addSales(c *claim, news ...message.Sale) {
 	for _, s := range news {
 		if c.has(s.Root) && !slices.ContainsFunc(c.sales, func(known *sale) bool { return known.Sale == s }) {
 			c.sales = append(c.sales, &sale{Sale: s, trial: d.newTrial(s.Key.Slot)})
+			if d.Self.Voter {
+				d.Emit(Keep{s})
+			}
 		}
 	}
 }
@@ -95,7 +98,7 @@ func (d *Deliverer) followSale(t turn, c *claim, s *sale) (settled bool) {
 		return false
 	default:
 		c.recorded = true
-		d.standIn(s.Sale)
+		d.standIn(s.Sale, false)
 	}
 	return true
 }

@@ -20,7 +20,7 @@ func wrongBody() *auction.Bid {
 
 func TestAnUnmarkedCopyIsNotReadBack(t *testing.T) {
 	b := newBench()
-	b.step(func() { b.ReadBack(1, key.Slot, auction.Hash{}, auction.PublicKey{}) })
+	b.step(func() { b.ReadBack(1, key.Slot, auction.Hash{}, auction.PublicKey{}, 0) })
 	b.votersHold(message.Located{Staged: []auction.Bid{*bidOf(1)}})
 	require.Equal(t, []host.Answer{{Request: 1, Refusal: unknownBid}}, emitted[host.Answer](b))
 }

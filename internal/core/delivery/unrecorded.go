@@ -15,9 +15,9 @@ const lastLooks = 3
 // unrecorded is a sale that left the window with no row. The nodes that would have shown its block may all have been down.
 type unrecorded struct {
 	message.Sale
-	published bool
-	looks     int
-	nextLook  time.Duration
+	published, kept bool
+	looks           int
+	nextLook        time.Duration
 }
 
 // keepUnrecorded comes before slots are dropped.
@@ -36,8 +36,13 @@ func (d *Deliverer) keepUnrecorded() {
 	})
 }
 
+// Kept takes back a sale of an earlier run.
+func (d *Deliverer) Kept(sale message.Sale) {
+	d.unrecorded = append(d.unrecorded, &unrecorded{Sale: sale, kept: true, nextLook: d.After(0)})
+}
+
 func (d *Deliverer) lookAgain(u *unrecorded) (over bool) {
-	if !d.node.FeedConnected() || !d.Due(u.nextLook) {
+	if u.Key.Slot >= d.window.Oldest() || !d.node.FeedConnected() || !d.Due(u.nextLook) {
 		return false
 	}
 	if u.looks++; u.looks <= lastLooks {
@@ -51,7 +56,7 @@ func (d *Deliverer) examinedLate(root auction.Hash, verdict auction.Verdict) {
 	d.unrecorded = slices.DeleteFunc(d.unrecorded, func(u *unrecorded) bool {
 		delivered := u.Root == root && (verdict == auction.Broadcast || u.published && verdict.IsImported())
 		if delivered {
-			d.standIn(u.Sale)
+			d.standIn(u.Sale, u.kept)
 		}
 		return delivered
 	})

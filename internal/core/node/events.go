@@ -73,7 +73,9 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	case Examined:
 		n.delivery.Examined(e.Examine, e.Verdict)
 	case ReadBack:
-		n.delivery.ReadBack(e.Request, e.Slot, e.BlockHash, e.Builder)
+		n.delivery.ReadBack(e.Request, e.Slot, e.BlockHash, e.Builder, e.Nth)
+	case Kept:
+		n.delivery.Kept(e.Sale)
 	case LookedUp:
 		n.delivery.LookedUp(e.Lookup, e.OnDisk, e.Staged, e.Delivered)
 	case Published:
@@ -201,12 +203,17 @@ type Liened struct {
 // Sighted is one beacon node's answer to a Look.
 type Sighted struct{ Sighting delivery.Sighting }
 
+// Kept gives back what an earlier run's delivery.Keep has stored.
+type Kept struct{ Sale message.Sale }
+
 // ReadBack fetches a builder's own bid, from any slot.
 type ReadBack struct {
 	Request   host.RequestID
 	Slot      auction.Slot
 	BlockHash auction.Hash
 	Builder   auction.PublicKey
+	// Nth, if set, picks one of its bids for the block, from 1 for the best.
+	Nth int
 }
 
 func (e ReadBack) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Slot }

@@ -157,7 +157,7 @@ func (*fakeNetwork) Verdicts(context.Context, auction.Slot, auction.Hash, auctio
 	return nil, auction.NoMajority
 }
 
-func (n *fakeNetwork) SavedBid(_ context.Context, _ auction.Slot, block auction.Hash, _ auction.PublicKey) (payload.Payload, error) {
+func (n *fakeNetwork) SavedBid(_ context.Context, _ auction.Slot, block auction.Hash, _ auction.PublicKey, _ int) (payload.Payload, error) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.payloads[block] == nil {
@@ -184,7 +184,7 @@ func (n *fakeNetwork) Unblind(ctx context.Context, block *eth.SignedBlock, _ boo
 	if err := block.Verify(n.Network(), proposer); err != nil {
 		return nil, err
 	}
-	return n.SavedBid(ctx, block.Slot, block.BlockHash, auction.PublicKey{})
+	return n.SavedBid(ctx, block.Slot, block.BlockHash, auction.PublicKey{}, 0)
 }
 
 func (n *fakeNetwork) Register(_ context.Context, batch registry.Batch) error {

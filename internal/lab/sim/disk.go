@@ -35,6 +35,7 @@ type disk struct {
 	mark      uint64
 	// proofs outlast even a wipe here, since no stale one may do harm.
 	proofs repairtest.Proofs
+	sales  []keptSale
 	// listed counts the bids in its inventories.
 	listed int
 
@@ -78,6 +79,7 @@ func (d *disk) rollBack(keep int) {
 	kept := d.log[:keep]
 	d.log, d.unsynced, d.bids, d.slot, d.rosters = nil, nil, map[*bid]bool{}, 0, nil
 	clear(d.staged)
+	d.sales = nil
 	for _, wr := range kept {
 		d.apply(wr)
 	}

@@ -3,7 +3,7 @@ package sim
 var deliveryMutants = []mutant{
 	{
 		"a denial needs word from every voter", Denied, "delivery/locate.go",
-		"len(s.bids) == 0 && !silent", "len(s.bids) == 0 && (!silent || d.Roster.IsQuorum(s.replied))",
+		"return !silent", "return (!silent || d.Roster.IsQuorum(s.replied))",
 	},
 	{
 		"a release needs a claim", OneBlock, "delivery/block.go",

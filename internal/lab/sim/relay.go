@@ -149,6 +149,7 @@ func (r *relay) start() {
 	p.follow()
 	p.checkWritable()
 	p.startRepair()
+	p.recallSales()
 	p.approve(r.installed)
 	w.expectReady(p)
 }
@@ -270,6 +271,8 @@ func (p *process) perform(effect host.Effect) {
 		p.look(e)
 	case delivery.Examine:
 		p.examine(e)
+	case delivery.Keep:
+		p.keepSale(e.Sale)
 	case delivery.Pin:
 		p.carrier.Pin(e.Bid.Ref())
 	case delivery.Delivered:

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,10 +38,12 @@ func TestStateStaysFlatOverManySlots(t *testing.T) {
 	s.regions = []region{{site: 0, voters: 3, followers: 1}, {site: 1, voters: 1}, {site: 2, voters: 1}}
 	w := newWorld(s, newDice(1), Trace{})
 	w.startAll()
+	isBusy := func(r *relay) bool { return r.process.node.Status(r.process.clocks()).Tasks > 0 }
 	// sizeAfter holds busy auctions up to a slot, and then quiet ones until those have left the window.
+	// The search for a block that cannot be recorded may last ten slots more.
 	next := auction.Slot(1)
 	sizeAfter := func(last auction.Slot) (elements int) {
-		for ; next <= last+5; next++ {
+		for ; next <= last+5 || next <= last+15 && slices.ContainsFunc(w.relays, isBusy); next++ {
 			if next <= last {
 				w.planSlot(next)
 			} else {

@@ -1,13 +1,9 @@
 package sim
 
 import (
-	"errors"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 )
 
 func TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver(t *testing.T) {
@@ -26,16 +22,13 @@ func TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver(t *testing.
 }
 
 func TestABlockIsRecordedThoughEveryMachineLosesPowerAsItIsPublished(t *testing.T) {
-	var breach error
 	tell(t, func(s story) {
 		signed := s.blockToSend()
 		s.publishAndDie(signed)
 		stopping(powerLoss).strike(s.world, (*relay).up, ms)
 		s.runFor(6 * s.slotDuration)
 		s.open(8)
-		if s.runFor(3 * s.slotDuration); !slices.Contains(s.ledger.recorded, signed.bid) {
-			breach = errors.New("the block is public, and has no delivered row")
-		}
+		s.runFor(3 * s.slotDuration)
+		require.Contains(t, s.ledger.recorded, signed.bid)
 	})
-	knownbug.Expect(t, "X11", breach)
 }
