@@ -53,6 +53,7 @@ const (
 	Stored = auction.Stored
 	// Replaced and NotNeeded mean that such a bid was not stored, as a later or better one was ahead of it.
 	// Like Stored and Outbid, they promise that its builder's earlier bids are gone within 400 ms.
+	// A firm bid with no ParentRoot may get NotNeeded too.
 	Replaced  = auction.Replaced
 	NotNeeded = auction.NotNeeded
 	// StaleSequence means that the relay had a higher Sequence already.
@@ -92,7 +93,7 @@ type Bid struct {
 	// and the relay then takes it from the pieces.
 	Trace SignedTrace
 	// ParentRoot is the beacon block that the bid is built on. It may be left zero, but then
-	// Outbid comes later, and may be for another root that has the same parent hash: see Answer.BeatenOn.
+	// a beaten bid is answered later, and is either read or answered NotNeeded: see Answer.BeatenOn.
 	ParentRoot Hash
 	// RootSigned is set if the signature covers ParentRoot, as in the Gloas layout of helix and ultra sound.
 	RootSigned bool
@@ -140,7 +141,7 @@ type Answer struct {
 	Detail string
 }
 
-// BeatenOn returns the parent beacon root that an Outbid is about, if the relay has not seen the bid's own.
+// BeatenOn returns the parent beacon root on which a bid that got NotNeeded would be outbid, if the relay has not seen the bid's own.
 // A bid that is built on another should be sent again with its ParentRoot.
 func (a Answer) BeatenOn() (root Hash, named bool) { return (*auction.Refusal)(&a).BeatenOn() }
 

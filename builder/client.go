@@ -229,6 +229,9 @@ func (c *Client) handleAnswer(record stream.Record) error {
 	if err != nil {
 		return err
 	}
+	if _, unread := Answer(answer).BeatenOn(); unread {
+		answer.Code = NotNeeded
+	}
 	c.mu.Lock()
 	bid := c.unanswered[record.ID]
 	delete(c.unanswered, record.ID)

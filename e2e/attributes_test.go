@@ -68,3 +68,16 @@ func TestBidsCompeteOnlyOnTheSameAttributes(t *testing.T) {
 		n.insist(t, usEast, bidsPath, sszType, n.submission(twin, 10).SSZ()).requireRefusal(t, auction.AbandonedParent)
 	})
 }
+
+func TestABidOnARootThatOnlyItsBuilderHasSeenIsNeverOutbid(t *testing.T) {
+	n := startRegistered(t, "chain.slot_length=12s")
+	gateway := n.gatewayTo(t, 1, usEast)
+	parent := n.nextAuction().Final()
+	twin := twinOf(parent)
+	n.bid(t, usEast, parent, 9)
+	time.Sleep(settleTime)
+	n.insist(t, usEast, bidsPath, sszType, n.submission(parent, 4).SSZ()).requireRefusal(t, auction.Outbid)
+	n.insist(t, usEast, bidsPath, sszType, n.submission(twin, 5).SSZ()).requireRefusal(t, auction.UnknownParent)
+	n.insist(t, usEast, bidsPath, jsonType, n.submission(twin, 6).JSON()).requireRefusal(t, auction.UnknownParent)
+	asRbuilder(t, gateway.url(), 1, "", n.submission(twin, 7)).requireRefusal(t, auction.UnknownParent)
+}

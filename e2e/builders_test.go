@@ -68,7 +68,6 @@ func TestAnUnmodifiedBuilderWinsASlot(t *testing.T) {
 
 	lower := asRbuilder(t, n.Relays()[usEast].URL, 3, "firm-bids", bid(100))
 	lower.requireRefusal(t, auction.Outbid)
-	require.Contains(t, string(lower.body), fmt.Sprintf(`"beaten_on":"%s"`, parent.Attributes.ParentRoot))
 	require.Contains(t, string(lower.body), `"message":"accepted bid below floor, skipped validation"`)
 
 	time.Sleep(settleTime)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -26,11 +25,7 @@ type account struct {
 	links    []*link // in order of preference
 	// earlyReads take bodies in before any relay asks. The upload then waits for no read, and a beaten bid shows its blobs.
 	earlyReads spareTime
-	// rootChecks hash the blocks that are called outbid, and have named no root.
-	rootChecks spareTime
-	// hashing has a place for each check that cannot be done without.
-	hashing   chan struct{}
-	inService atomic.Pointer[inService]
+	inService  atomic.Pointer[inService]
 	// latest is the last replaceable bid to be sent.
 	latest atomic.Pointer[step]
 	cache  *hydration.Cache
@@ -38,7 +33,6 @@ type account struct {
 
 func newAccount(login Login, config *Config, m *metrics) (*account, error) {
 	a := &account{builder: login.Builder(), firmBids: login.FirmBids, sendTo: config.SendTo, cache: hydration.NewCache(cacheBytes)}
-	a.hashing = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 	for _, relayURL := range config.Relays {
 		l, err := newLink(relayURL, login, config, m)
 		if err != nil {

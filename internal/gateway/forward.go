@@ -83,9 +83,6 @@ func (f *flight) fly(ctx context.Context) error {
 			} else if o.answer.Code == builder.Stored {
 				return errStored
 			}
-			if err := f.doubtOutbid(&o); err != nil {
-				return err
-			}
 			f.refused(o)
 		case <-checks.C:
 			f.leaveSilent()
@@ -189,7 +186,7 @@ func (f *flight) refused(o outcome) {
 	}
 	if !isPassing(refusal) {
 		f.stopAwaiting(o.from)
-		if refusal.Code == auction.Outbid && !f.isHeldBy(f.spare) { // the late relay had its peers after all
+		if _, beaten := refusal.BeatenOn(); (beaten || refusal.Code == auction.Outbid) && !f.isHeldBy(f.spare) { // the late relay had its peers after all
 			f.stopAwaiting(f.spare)
 		}
 		return

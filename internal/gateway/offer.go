@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"sync/atomic"
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -18,10 +17,8 @@ type offer struct {
 	// sequence is zero for a firm bid.
 	sequence uint64
 	pieces   func() ([]payload.Piece, error)
-	// onConsent is set if it is firm only because its builder is listed for that, and overTCP if its answer can name no root.
-	onConsent, overTCP bool
-	// unread, unless nil, is set while pieces would wait for the builder.
-	unread *atomic.Bool
+	// onConsent is set if it is firm only because its builder is listed for that.
+	onConsent bool
 }
 
 func (o *offer) forward(ctx context.Context) error {
@@ -31,8 +28,6 @@ func (o *offer) forward(ctx context.Context) error {
 		Pessimistic: o.pessimistic,
 	}, o)
 }
-
-func (o *offer) inHand() bool { return o.unread == nil || !o.unread.Load() }
 
 // sendAhead follows a bid's answer. Any sooner, its blobs would race its own upload, or slow the bid that beats it.
 func (g *Gateway) sendAhead(a *account, slot auction.Slot, blobs []payload.Piece) {

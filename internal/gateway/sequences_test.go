@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -168,5 +169,51 @@ func TestABidThatARelayRefusesForAHeaderHasAVerdict(t *testing.T) {
 			r.direct.Post(t, wholebody.Path, withHeader(webtest.SendSSZ, header, "native"), commonBid(r.network, 0, 1).SSZ()).RequireRefusal(t, http.StatusBadRequest, code)
 		}
 		require.EqualValues(t, 2, r.turnedAway.Load())
+	})
+}
+
+// sendBurst sends replacements at once, numbered in order, and returns their answers.
+func sendBurst(t *testing.T, r *relay, bids ...builder.Bid) []auction.Code {
+	t.Helper()
+	client, err := builder.Dialer{DialContext: bubble.Dial}.Dial(t.Context(), r.direct.URL, ethtest.Builder(0))
+	require.NoError(t, err)
+	defer client.Close()
+	var answered sync.WaitGroup
+	codes := make([]auction.Code, len(bids))
+	for i, bid := range bids {
+		answered.Add(1)
+		bid.Sequence = uint64(i + 1)
+		require.NoError(t, client.Send(bid, func(answer builder.Answer, _ error) {
+			codes[i] = answer.Code
+			answered.Done()
+		}))
+		time.Sleep(time.Millisecond)
+	}
+	answered.Wait()
+	return codes
+}
+
+func TestAForgedReplacementIsHeldBackThoughTheNextIsRefused(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r, elsewhere := startRelay(t, networkIn(eth.Electra)), networkIn(eth.Electra)
+		elsewhere.GenesisVersion[0]++
+		r.refuseWith(auction.Refuse(auction.WrongProposer, "another's"))
+		signed, forged := builder.Bid{Trace: smallBid(r.network).Trace.Encoded().Trace}, builder.Bid{Trace: smallBid(elsewhere).Trace.Encoded().Trace}
+		require.Equal(t, []auction.Code{auction.BadSignature, auction.StaleSequence, auction.WrongProposer}, sendBurst(t, r, forged, forged, signed))
+		require.EqualValues(t, 1, r.offers.Load())
+		require.EqualValues(t, 2, r.turnedAway.Load(), "each has a verdict")
+	})
+}
+
+func TestOnlyTheLatestUnsignedReplacementIsFetched(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Electra))
+		bid := smallBid(r.network)
+		bid.Trace.Signature = eth.Signature{}
+		unsigned := builder.Bid{Trace: bid.Trace.Encoded().Trace, Pieces: func() ([]builder.Piece, error) {
+			time.Sleep(50 * time.Millisecond)
+			return bid.Payload, nil
+		}}
+		require.Equal(t, []auction.Code{auction.Stored, auction.Replaced, auction.Replaced, auction.Stored}, sendBurst(t, r, unsigned, unsigned, unsigned, unsigned))
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
@@ -54,7 +53,6 @@ type bid struct {
 
 	// The body is read at most once, by whoever wants it first.
 	once    sync.Once
-	unread  atomic.Bool
 	payload payload.Payload
 	err     error
 }
@@ -83,12 +81,11 @@ func (b *bid) submit(r *http.Request) (err error) {
 	if wholebody.IsDehydrated(r) {
 		return b.submitDehydrated(ctx, w)
 	}
-	o := &offer{account: b.account, trace: b.Trace, trustless: b.Trustless, pessimistic: b.Pessimistic, pieces: b.pieces, unread: &b.unread}
+	o := &offer{account: b.account, trace: b.Trace, trustless: b.Trustless, pessimistic: b.Pessimistic, pieces: b.pieces}
 	if err := b.gateway.obey(ctx, o, w); err != nil {
 		return err
 	}
 	defer b.gateway.waiting.Add(b.Trace.Builder.String(), b.Bid)()
-	b.unread.Store(true)
 	b.early = b.account.earlyReads.try(func() { _, _ = b.pieces() })
 	if o.sequence != 0 && o.trace.Signature == (eth.Signature{}) {
 		if o.trace.Signature, err = b.signature(); err != nil {
@@ -117,7 +114,6 @@ func (b *bid) read() {
 	defer cancel()
 	b.gateway.metrics.read.Inc()
 	b.payload, b.err = b.Read(ctx, nil, nil, nil)
-	b.unread.Store(false)
 }
 
 func (b *bid) sendBlobsAhead() {

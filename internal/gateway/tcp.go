@@ -201,7 +201,6 @@ func (s *tcpSession) submit(ctx context.Context, b *heldBid, header tcpbids.Head
 	if err := s.gateway.obey(ctx, &b.offer, wish{notFirm: errTCPNotFirm, numbered: true, sequence: uint64(header.Sequence)}); err != nil {
 		return err
 	}
-	b.overTCP = true
 	defer s.gateway.sendAhead(s.account, b.trace.Slot, b.newBlobs)
 	return b.forward(ctx)
 }

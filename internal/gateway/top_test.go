@@ -122,3 +122,17 @@ func TestTopBidsCloseOnceNoRelayGivesThem(t *testing.T) {
 		})
 	}
 }
+
+func TestTopBidsLeaveABidThatOnlyADeadRelayGave(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f, first, second := startPair(t, gateway.Config{})
+		requireTop := f.watchTop(t)
+		first.setTop(t, 50)
+		requireTop(50)
+		time.Sleep(time.Second)
+		second.setTop(t, 100)
+		requireTop(100)
+		second.link.kill()
+		requireTop(50)
+	})
+}

@@ -39,6 +39,8 @@ type story struct {
 type teller struct {
 	relay *link
 	gone  bool
+	// returnedAt is when it last gave a new stream's first frame, which is what it served just then.
+	returnedAt time.Time
 	// told is the length of the story up to the last frame that it shares, and unplaced has its frames since.
 	told     int
 	unplaced []builder.TopBid
@@ -60,6 +62,9 @@ func (m *topMerge) take(relay *link, top builder.TopBid) {
 	defer m.mu.Unlock()
 	s := m.story(auction.Key{Slot: top.Slot, Parent: top.Parent})
 	t := s.teller(relay)
+	if t.gone {
+		t.returnedAt = time.Now()
+	}
 	t.gone, t.latest = false, top
 	from := max(t.told-1, 0)
 	if at := slices.IndexFunc(s.shown[from:], sameAs(top)); at >= 0 {
@@ -120,7 +125,8 @@ func (s *story) show(from *teller, frames ...builder.TopBid) {
 }
 
 // catchUp moves on each story whose foremost relays have stopped, if another ends it with a frame that is dated later.
-func (m *topMerge) catchUp(now time.Time) {
+// It may return a relay whose last frame is older. That has either strayed or missed a rise and its fall, and a new stream will show which.
+func (m *topMerge) catchUp(now time.Time) (askAgain *link) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, s := range m.stories {
@@ -130,12 +136,16 @@ func (m *topMerge) catchUp(now time.Time) {
 		upheld := slices.ContainsFunc(s.tellers, func(t *teller) bool { return !t.gone && sameAs(t.latest)(s.last()) })
 		at := slices.IndexFunc(s.tellers, func(t *teller) bool {
 			isLater := t.latest.Attributes == s.last().Attributes && t.latest.Time.Sub(s.last().Time) > topLag
-			return !t.gone && t.latest.Time.After(s.last().Time) && (!upheld || len(t.unplaced) > 0 && (isLater || s.isRaisedBy(t.latest)))
+			goesOn := t.latest.Time.After(s.last().Time) && (!upheld || len(t.unplaced) > 0 && (isLater || s.isRaisedBy(t.latest)))
+			return !t.gone && (goesOn || !upheld && t.returnedAt.Sub(s.shownAt) >= topLag)
 		})
 		if at >= 0 {
 			s.show(s.tellers[at], s.tellers[at].latest)
+		} else if at = slices.IndexFunc(s.tellers, func(t *teller) bool { return !t.gone }); at >= 0 && !upheld {
+			askAgain = s.tellers[at].relay
 		}
 	}
+	return askAgain
 }
 
 // forget keeps a relay whose stream has ended from holding back the rest.

@@ -50,7 +50,8 @@ func (g *Gateway) followTop(ctx context.Context, changed func(builder.TopBid)) {
 			return
 		}
 		t.leave(func(s *stream) bool { return t.open[s].Err() != nil || replaced && !slices.Contains(heard, s) })
-		t.merge.catchUp(time.Now())
+		askAgain := t.merge.catchUp(time.Now())
+		t.leave(func(s *stream) bool { return s.link == askAgain })
 		for _, s := range heard {
 			t.take(ctx, s, replaced)
 		}

@@ -37,6 +37,8 @@ type Backend interface {
 	Bid(context.Context, ...*Offer)
 	// TurnedAway notes a bid that was refused before it could be offered. It has no Fetch or Answer.
 	TurnedAway(*Offer, error)
+	// Holding notes a bid that will be offered or turned away later. Neither it, done nor TurnedAway blocks.
+	Holding(*Offer) (done func())
 	// UsePieces lends the relay's table of pieces to a function, which must be quick.
 	UsePieces(func(*courier.Table))
 	// Blob gives the relay a head start on a blob that a listed builder means to bid with. The
@@ -66,7 +68,7 @@ type Backend interface {
 // Offer is a bid whose payload has not been read and whose signature has not
 // been checked.
 //
-// Fetch is called at most once, only when the bid is granted an upload, and has returned before
+// Fetch is called at most once, when the bid is granted an upload or to find its root, and has returned before
 // Answer is called. It returns promptly when its context ends, and its errors are *auction.Refusal.
 type Offer struct {
 	Trace eth.SignedTrace

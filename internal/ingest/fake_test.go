@@ -66,6 +66,7 @@ func (*fakeBackend) Verdicts(context.Context, auction.Slot, auction.Hash, auctio
 }
 
 func (*fakeBackend) TurnedAway(*ingest.Offer, error) {}
+func (*fakeBackend) Holding(*ingest.Offer) func()    { return func() {} }
 
 func (b *fakeBackend) Bid(ctx context.Context, offers ...*ingest.Offer) {
 	for _, offer := range offers {

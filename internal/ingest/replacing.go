@@ -9,22 +9,28 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/lanes"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
 var (
 	errMayNotReplace = auction.Refuse(auction.NoCancellations, "only a builder that was listed when it logged in may replace its bids")
 	errConsentGone   = auction.Refuse(auction.Unavailable, "the builder is no longer listed for firm bids")
+	errOutnumbered   = auction.Refuse(auction.StaleSequence, "already using a newer payload")
 )
 
 // checkEvery keeps a stream's checks of replacements to about a tenth of a core for each parent.
 const checkEvery = 10 * time.Millisecond
 
+// signatureLimit is the time of any upload.
+const signatureLimit = 2 * time.Second
+
 // replace hands over a replaceable bid once its signature holds, since the auction withdraws earlier bids on sight of it.
 func (s *session) replace(ctx context.Context, offer *Offer) {
-	if offer.SignedLast() {
-		go s.replaceOnceRead(ctx, offer)
-		return
+	answer, answered := offer.Answer, s.api.backend.Holding(offer)
+	offer.Answer = func(err error) {
+		answered()
+		answer(err)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -32,7 +38,7 @@ func (s *session) replace(ctx context.Context, offer *Offer) {
 		s.checking = true
 		go func() {
 			for offers := s.takeUnchecked(); offers != nil; offers = s.takeUnchecked() {
-				s.api.backend.Bid(ctx, s.dropForged(offers)...)
+				s.api.backend.Bid(ctx, s.latestSigned(ctx, offers)...)
 				wait.For(ctx, checkEvery)
 			}
 		}()
@@ -46,37 +52,62 @@ func (s *session) takeUnchecked() (offers []*Offer) {
 	return offers
 }
 
-// dropForged leaves unchecked a bid that a signed one replaces, as it can withdraw nothing more.
-func (s *session) dropForged(offers []*Offer) []*Offer {
-	signed := map[auction.Key]uint64{}
-	for i, offer := range slices.Backward(offers) {
-		if offer.Sequence < signed[offer.Trace.Key()] {
-			continue
-		}
-		if err := offer.Trace.Verify(s.api.backend.Network()); err != nil {
-			offer.Answer(err)
-			offers[i] = nil
+// latestSigned returns those of some offers that the auction must see. One that a signed bid replaces is neither read nor checked.
+func (s *session) latestSigned(ctx context.Context, offers []*Offer) (signed []*Offer) {
+	latest, replaced := map[auction.Key]*Offer{}, map[*Offer][]*Offer{}
+	for _, offer := range slices.Backward(offers) {
+		if next := latest[offer.Trace.Key()]; next != nil && offer.Sequence < next.Sequence {
+			replaced[next] = append(replaced[next], offer)
+		} else if err := guard.Run(func() error { return s.checkSignature(ctx, offer) }); err != nil {
+			s.turnAway(err, offer)
 		} else {
-			signed[offer.Trace.Key()] = offer.Sequence
+			latest[offer.Trace.Key()], signed = offer, append(signed, offer)
 		}
 	}
-	return slices.DeleteFunc(offers, func(offer *Offer) bool { return offer == nil })
+	for next, earlier := range replaced {
+		answer := next.Answer
+		next.Answer = func(err error) {
+			s.turnAway(s.whyReplaced(err), earlier...)
+			answer(err)
+		}
+	}
+	slices.Reverse(signed)
+	return signed
 }
 
-func (s *session) replaceOnceRead(ctx context.Context, offer *Offer) {
-	var pieces payload.Payload
-	if err := guard.Run(func() (err error) {
-		if pieces, err = offer.FetchSigned(ctx, nil); err != nil {
-			return err
-		}
-		return offer.Trace.Verify(s.api.backend.Network())
-	}); err != nil {
+// whyReplaced answers a bid by what became of its replacement, since replaced promises that earlier bids are gone.
+func (s *session) whyReplaced(replacement error) error {
+	if replacement == nil {
+		return lanes.Replaced
+	}
+	switch refusal := s.api.mux.RefusalOf(replacement); {
+	case refusal.Code.Replaces():
+		return lanes.Replaced
+	case refusal.Code == auction.Unavailable, refusal.Code == auction.Overloaded:
+		return refusal
+	}
+	return errOutnumbered
+}
+
+func (s *session) turnAway(err error, offers ...*Offer) {
+	for _, offer := range offers {
 		s.api.backend.TurnedAway(offer, err)
 		offer.Answer(err)
-		return
 	}
-	offer.Fetch = func(context.Context, func(payload.Piece)) (payload.Payload, error) { return pieces, nil }
-	s.api.backend.Bid(ctx, offer)
+}
+
+// checkSignature fetches an offer whose trace has none.
+func (s *session) checkSignature(ctx context.Context, offer *Offer) error {
+	if offer.SignedLast() {
+		ctx, cancel := context.WithTimeout(ctx, signatureLimit)
+		defer cancel()
+		pieces, err := offer.FetchSigned(ctx, nil)
+		if err != nil {
+			return err
+		}
+		offer.Fetch = func(context.Context, func(payload.Piece)) (payload.Payload, error) { return pieces, nil }
+	}
+	return offer.Trace.Verify(s.api.backend.Network())
 }
 
 // needConsent keeps a bid that is firm only by its builder's listing from being stored on a list that is out of date.

@@ -153,14 +153,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	if builder := trace.Builder; builder != s.builder {
 		return auction.Refuse(auction.BuilderNotAllowed, "the bid is from %s, but the stream is %s's", builder, s.source)
 	}
-	if offered.Sequence != 0 && !s.listed {
-		return errMayNotReplace
-	}
-	if s.onConsent && !s.api.backend.ConsentsToFirmBids(s.builder) {
-		s.end(errNewTerms)
-		return errConsentGone
-	}
-	inFlight, err := s.share.bidsInFlight.Take(s.account, 1, s.evict)
+	inFlight, err := s.takePlace(offered.Sequence != 0)
 	if err != nil {
 		s.api.backend.TurnedAway(&Offer{Trace: trace, ParentRoot: offered.ParentRoot, Sender: s.sender, Authenticated: true}, err)
 		return err
@@ -186,7 +179,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 			if err == nil && !s.listed {
 				_ = s.place.Renew(web.Served, 1) // so that logins, which are free, cannot displace it
 			}
-			if refusal, refused := errors.AsType[*auction.Refusal](err); refused && refusal.Code == auction.Outbid && !namesRoot {
+			if refusal, refused := errors.AsType[*auction.Refusal](err); refused && (refusal.Code == auction.Outbid || refusal.Code == auction.NotNeeded) && !namesRoot {
 				s.tellAuctions()
 			}
 			s.answer(id, success, err)
@@ -203,6 +196,17 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 		s.handOver(ctx)
 	}
 	return nil
+}
+
+func (s *session) takePlace(replaceable bool) (*web.Claim, error) {
+	if replaceable && !s.listed {
+		return nil, errMayNotReplace
+	}
+	if s.onConsent && !s.api.backend.ConsentsToFirmBids(s.builder) {
+		s.end(errNewTerms)
+		return nil, errConsentGone
+	}
+	return s.share.bidsInFlight.Take(s.account, 1, s.evict)
 }
 
 func (s *session) handOver(ctx context.Context) {

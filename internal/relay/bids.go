@@ -133,11 +133,20 @@ func (r *Relay) listenerFor(ctx context.Context, offer *ingest.Offer, arrived ti
 				go interrupt(overdue)
 			case reply.Refusal != nil && reply.Refusal.Code == auction.SimulationFailed:
 				go r.answerInvalid(ctx, offer, reply.Refusal, arrived.Add(answerLimit))
+			case isBeatenUnread(reply.Refusal):
+				r.validation.Roots.Settle(ctx, validation.Job{Offer: offer, Arrived: arrived}, reply.Refusal, func() { r.offer(ctx, []*ingest.Offer{offer}, arrived) })
 			default:
 				offer.Answer(asError(reply.Refusal))
 			}
 		}
 	}
+}
+
+func isBeatenUnread(refusal *auction.Refusal) (named bool) {
+	if refusal != nil {
+		_, named = refusal.BeatenOn()
+	}
+	return named
 }
 
 func (r *Relay) newValidation() *validation.Pipeline {
@@ -150,6 +159,7 @@ func (r *Relay) newValidation() *validation.Pipeline {
 		Announced: r.auctions.Attributes, Under: r.auctions.Under,
 		Blobs: validation.NewBlobs(r.setup.Self.ID, r.validator, r.payloads, r.calls, region),
 	}
+	p.Roots = validation.NewRoots(p)
 	r.simulations = blocksim.NewQueue(r.simulator, r.setup.Self.ID, r.calls, func(slot auction.Slot) []roster.RelayID {
 		_, voters := region(slot)
 		return voters

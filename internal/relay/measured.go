@@ -53,6 +53,8 @@ func (m measured) TurnedAway(offer *ingest.Offer, err error) {
 	m.recordAnswer(offer, m.builderName(offer.Trace.Builder), 0, err)
 }
 
+func (m measured) Holding(offer *ingest.Offer) (done func()) { return m.verdicts.Hold(&offer.Trace) }
+
 // reached notes a step on the path of a bid that entered here.
 func (r *Relay) reached(step string, key auction.Key, rank auction.Rank, arrived time.Time) {
 	after := time.Since(arrived)

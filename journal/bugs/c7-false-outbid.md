@@ -1,4 +1,4 @@
-# C7: the only bid on a new root was told `outbid` (the answer now names its root)
+# C7: the only bid on a new root was told `outbid`
 
 **Found by** a tester of reorgs and delivery (a model).
 
@@ -28,7 +28,14 @@ A builder that ignores the field is as it was. Each such answer is 69 bytes long
 **Fourth fix.** Over TCP the gateway has every body, and the answer cannot name a root. So each such `outbid` now waits for the check, on up to half of the cores, and gets `unavailable` after 1 s (`TestNoBidOfABurstOverTCPIsOutbidOnAnotherRoot`).
 That costs a trie for each beaten TCP bid with no root. Over HTTP the answer names its root, so beaten bodies stay unread.
 
-**Tests.** `TestABidThatNamesNoRootIsToldOnWhichItIsOutbid`, `TestTheOnlyBidOnANewRootIsNotOutbid` and `TestARelayThatHearsNoQuorumCallsNoUnreadBidOutbid`. `TestABidOnARootThatOnlyItsBuilderHasSeenIsNotOutbid`, whose bid names its root, and `TestABidIsOutbidOnlyOnARootThatItsRelayKnows` for the gateway. `TestABidThatNamesNoRootIsNotOutbidByAnotherRoots` is expected to fail.
+**Fifth fix.** A builder that reads only `reason` was still told something false. The core now answers an unread bid with no root `not_needed`, which is not final, and still names the root.
+The relay then reads that block if it has time (`internal/ingest/validation/roots.go`). If it fits that root, the answer is `outbid`. If it fits another that is announced within 500 ms, it is offered again there, and may be saved. Otherwise it gets `unknown_parent`.
+This is the same for every way in, so the gateway's check and its two tests are gone, and a verdict is the answer that was given. The Go client gives a v0.6.0 relay's answer the new code.
+
+A new code was not used, since a v0.6.0 gateway would have made it a 400. `unavailable` would have had gateways send each beaten bid to every relay. Reading them all is the 15 GB/s again.
+It costs each relay up to 4 MiB a second of uploads and hashing, and a beaten bid with no root up to 500 ms more. The load generator records this `not_needed` as `outbid`, so that its checkers still demand a better bid.
+
+**Tests.** `TestABeatenBidWithNoRootIsOutbidOnlyOnceItIsRead`, `TestAnEarlierRelaysOutbidOfAnUnreadBidIsNotFinal`, and on running relays `TestABidOnARootThatOnlyItsBuilderHasSeenIsNeverOutbid`. `TestABidThatNamesNoRootIsToldOnWhichItIsOutbid`, `TestTheOnlyBidOnANewRootIsNotOutbid` and `TestARelayThatHearsNoQuorumCallsNoUnreadBidOutbid`. `TestABidOnARootThatOnlyItsBuilderHasSeenIsNotOutbid`, whose bid names its root. `TestABidThatNamesNoRootIsNotOutbidByAnotherRoots` failed until the fifth fix.
 
 **Failed attempts.** The first build ended the wait as soon as the old auction was shut. News of the reorg comes before that of its new attributes, so the bid got `unavailable`.
 The second let beaten bids take all of a stream's places, and a tester of it (a model) saw 3 of 20 best bids get `overloaded` at 45,000 bids a second. They may now take half (`TestBeatenBidsWaitWithinTheirSendersShare`).

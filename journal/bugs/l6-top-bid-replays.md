@@ -13,6 +13,9 @@
 **Failed attempt.** At first any relay took over when the foremost one's stream ended. A tester (a model) showed that one whose node had strayed then brought a replaced bid back for good.
 Its frame must now be dated later (`TestARelayThatStoppedEarlyBringsNoReplacedBidBack`).
 
+**Second fix.** Another tester showed that the feed then stayed on a bid that only a dead relay had given, if the other had missed both its rise and its fall. That relay looks like one that has strayed.
+The gateway now subscribes to it again, since a new stream starts with what its relay serves, and a strayed one sends nothing (`TestTopBidsLeaveABidThatOnlyADeadRelayGave`).
+
 **Cost.** A subscriber keeps two slots' frames. Once values have fallen, a relay that skipped the last frame is not believed for 400 ms, unless the others' streams end.
 Frames have no number, so a relay that skips some can still be misplaced if a bid leads twice. The feed is right again 400 ms after bids stop, as far as the relays' clocks can order those frames.
 

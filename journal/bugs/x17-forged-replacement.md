@@ -11,6 +11,12 @@
 **Failed attempt.** The first build checked every bid as it was read. With the `replacing` scenario on three cores, far more than they can carry, 15,227 of 28,767 bids then had no answer, where none had before.
 Now a stream's bids are checked at most every 10 ms, and only the latest on each parent.
 
+**Second fix.** A tester (a model) showed three faults of the first on running relays.
+
+- A forged bid that a signed one followed went on unchecked. If the signed one was refused early, the forged one cut the stored bid. Such a bid now never reaches the auction. It gets `replaced` once its replacement's answer promises that, and otherwise a refusal.
+- Every bid with no signature in its trace was fetched, oldest first, so a lowering took 2.3 s or was dropped. Only the latest is now.
+- A bid that was refused here had no verdict, and one that waited was not in flight.
+
 **Cost.** A replacement may wait those 10 ms. A signed bid that is refused for its block still replaces.
 
-**Test.** `TestAForgedReplacementNeverReachesTheAuction` fails without the fix.
+**Tests.** `TestAForgedReplacementNeverReachesTheAuction` fails without the first fix, and `TestAForgedReplacementIsHeldBackThoughTheNextIsRefused` and `TestOnlyTheLatestUnsignedReplacementIsFetched` without the second.

@@ -11,3 +11,5 @@
 **Cost.** For up to two slots, a bid that names that key must be sent in full.
 
 **Test.** `TestAKeyThatTwoItemsShareStandsForNeither` fails without the fix.
+
+**Second fix.** A tester (a model) showed that one body with a far slot stopped the cache's ageing, so a disputed key stayed unknown. The cache now ages when the slot goes back by more than one, too (`TestAFarSlotDoesNotKeepAKeyInDispute`).

@@ -1,8 +1,6 @@
 package eth
 
 import (
-	"slices"
-
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
@@ -10,15 +8,15 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
-// IsBuiltElsewhere reports whether a payload can be read, and hashes to its block hash under none of some parent beacon roots.
-func IsBuiltElsewhere(fork Fork, p payload.Payload, roots []auction.Hash) bool {
+// BlockHasher returns a function that gives a payload's block hash under any parent beacon root.
+func BlockHasher(fork Fork, p payload.Payload) (func(root auction.Hash) auction.Hash, error) {
 	b, err := submission.Sort(fork, p)
 	if err != nil {
-		return false
+		return nil, err
 	}
 	frame, err := ParseFrame(fork, b.Frame.Whole)
 	if err != nil {
-		return false
+		return nil, err
 	}
 	transactions := make([][]byte, len(b.Transactions))
 	for i, piece := range b.Transactions {
@@ -26,5 +24,5 @@ func IsBuiltElsewhere(fork Fork, p payload.Payload, roots []auction.Hash) bool {
 	}
 	trie := TransactionsTrie(TrieLeaves(transactions), func(i int) []byte { return transactions[i] })
 	accessList := auction.Hash(crypto.Keccak256Hash(b.AccessList...))
-	return !slices.ContainsFunc(roots, func(root auction.Hash) bool { return frame.BlockHash(trie, root, accessList) == frame.Trace.BlockHash })
+	return func(root auction.Hash) auction.Hash { return frame.BlockHash(trie, root, accessList) }, nil
 }

@@ -47,7 +47,7 @@ func NewCache(limit int) *Cache {
 func (c *Cache) Feed(b *Bid) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if b.Trace.Slot > c.slot {
+	if b.Trace.Slot > c.slot || c.slot-b.Trace.Slot > 1 { // no trace has been checked, so the last slot may have been false
 		c.slot = b.Trace.Slot
 		c.age()
 	}

@@ -196,3 +196,18 @@ func TestAKeyThatTwoItemsShareStandsForNeither(t *testing.T) {
 		require.Equal(t, bid.Payload.Root(), pieces.Root())
 	}
 }
+
+func TestAFarSlotDoesNotKeepAKeyInDispute(t *testing.T) {
+	cache, body := hydration.NewCache(1<<24), ethtest.NewBody(eth.Fulu, 1, 4000, 0)
+	forged := dehydrate(new(hydrationtest.Sender), hydration.V1, newBid(eth.Fulu, 1<<20, 1, body))
+	forged[bytes.Index(forged, body.Transactions[0].Data)+10]++
+	_, err := hydrate(cache, eth.Fulu, hydration.V1, forged)
+	require.NoError(t, err)
+	for slot := range auction.Slot(3) {
+		honest, bid := new(hydrationtest.Sender), newBid(eth.Fulu, 7+slot, 1, body)
+		for range 2 {
+			_, err = hydrate(cache, eth.Fulu, hydration.V1, dehydrate(honest, hydration.V1, bid))
+		}
+	}
+	require.NoError(t, err)
+}

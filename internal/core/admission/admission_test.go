@@ -16,7 +16,7 @@ func TestAStoredBidRefusesThoseThatItBeatsAndNotItsEqual(t *testing.T) {
 	r.bar = rank(9, 1)
 	low, equal, high := r.offer(listed(1), 1), r.offer(listed(1), 2), r.offer(listed(2), 3)
 	r.step(func() { r.Stored(&auction.Bid{Key: onSale, Rank: rank(2, 1)}) })
-	assert.Equal(t, map[host.RequestID]auction.Code{low: auction.Outbid}, r.refusals)
+	assert.Equal(t, map[host.RequestID]auction.Code{low: auction.NotNeeded}, r.refusals)
 	assert.Empty(t, r.asked(), "a better bid is in flight")
 
 	r.bar = auction.LowestRank

@@ -11,8 +11,8 @@ import (
 )
 
 // A trace names no attributes, so an unread bid that seems beaten may be for a new auction on the same parent
-// that is still on its way here. Unless it names its root, it is called outbid only once a quorum has been heard since it came,
-// and the answer names the root on which that holds.
+// that is still on its way here. Unless it names its root, it is answered only once a quorum has been heard since it came.
+// Its builder may still be ahead of them all, so it is not called outbid: the answer names the root on which it would be.
 
 var rootUnknown = auction.Refuse(auction.Unavailable, "a better bid has this parent hash, but this relay has yet to hear on which beacon root")
 
@@ -68,7 +68,7 @@ func (a *Admission) outbid(offer *Offer) *auction.Refusal {
 		return rootUnknown
 	}
 	if a.lastOutbid == nil || a.lastOutbidOn != found.ParentRoot {
-		a.lastOutbid, a.lastOutbidOn = auction.OutbidOn(found.ParentRoot), found.ParentRoot
+		a.lastOutbid, a.lastOutbidOn = auction.UnneededOn(found.ParentRoot), found.ParentRoot
 	}
 	return a.lastOutbid
 }

@@ -35,7 +35,7 @@ func TestBeatenBidsWaitWithinTheirSendersShare(t *testing.T) {
 
 	r.staleBy = 0
 	r.step(r.Heard)
-	assert.False(t, slices.ContainsFunc(waiting, func(bid host.RequestID) bool { return r.refusals[bid] != auction.Outbid }))
+	assert.False(t, slices.ContainsFunc(waiting, func(bid host.RequestID) bool { return r.refusals[bid] != auction.NotNeeded }))
 	assert.Empty(t, r.beatenOf)
 }
 
@@ -49,7 +49,7 @@ func TestABidThatIsBeatenInTheQueueDoesNotWaitBehindLaterOnes(t *testing.T) {
 	r.step(func() { r.Stored(best) })
 	r.wait(60 * ms)
 	r.step(r.Heard)
-	assert.Equal(t, auction.Outbid, r.refusals[queued])
+	assert.Equal(t, auction.NotNeeded, r.refusals[queued])
 	assert.Empty(t, r.refusals[later])
 }
 

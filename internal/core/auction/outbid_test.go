@@ -10,11 +10,11 @@ import (
 )
 
 func FuzzBeatenOn(f *testing.F) {
-	f.Add(auction.OutbidOn(auction.Hash{0xab}).Detail)
+	f.Add(auction.UnneededOn(auction.Hash{0xab}).Detail)
 	f.Add("on 0x12")
 	f.Fuzz(func(t *testing.T, detail string) {
 		if root, named := (&auction.Refusal{Code: auction.Outbid, Detail: detail}).BeatenOn(); named {
-			require.Equal(t, strings.ToLower(detail), auction.OutbidOn(root).Detail)
+			require.Equal(t, strings.ToLower(detail), auction.UnneededOn(root).Detail)
 		}
 	})
 }

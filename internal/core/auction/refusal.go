@@ -38,7 +38,7 @@ const (
 	Expired Code = "expired"
 )
 
-// Answers that only a replaceable bid gets.
+// Answers that only a replaceable bid gets, but see UnneededOn.
 const (
 	// Stored takes the place of an acknowledgement, which only a firm bid gets.
 	Stored Code = "stored"

@@ -29,7 +29,7 @@ const (
 	ownPatience = 12 * time.Second
 )
 
-var errNotNow = errors.New("no time to check the blob now")
+var errNotNow = errors.New("no time for that now")
 
 // Region returns where the pieces of a slot's bids go from this region, and its voters that have time to spare.
 type Region func(auction.Slot) (holders placement.Placement, voters []roster.RelayID)

@@ -40,6 +40,7 @@ type Pipeline struct {
 	Validator *eth.Validator
 	Payloads  *transfer.Endpoint
 	Blobs     *Blobs
+	Roots     *Roots
 	// Admit says whether a builder is listed, or why it may not bid that much.
 	Admit func(auction.PublicKey, auction.Value) (listed bool, refusal *auction.Refusal)
 	// SuitedTo returns the attributes that a trace could have been built on, and the proposer's registration under each.

@@ -181,6 +181,10 @@ func Reword(e web.ErrorReply) web.ErrorReply {
 	switch e.Reason {
 	case auction.Outbid:
 		e.Message = BelowFloor
+	case auction.NotNeeded:
+		if e.BeatenOn != "" {
+			e.Message = BelowFloor
+		}
 	case auction.UnknownParent, auction.AbandonedParent:
 		e.Message = "payload attributes not (yet) known"
 	case auction.PastSlot:

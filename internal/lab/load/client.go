@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ingest/wholebody"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
 
@@ -105,6 +107,8 @@ func (r *reply) refusalUnless(wanted []int) error {
 		refused.Detail = string(r.body)
 	}
 	switch {
+	case bytes.Contains(r.body, []byte(`"beaten_on"`)):
+		refused.Code = auction.Outbid // see asOutbid
 	case refused.Code != "":
 	case r.status == http.StatusAccepted:
 		refused.Code = auction.Outbid
@@ -114,6 +118,14 @@ func (r *reply) refusalUnless(wanted []int) error {
 		refused.Code = auction.Code(fmt.Sprint("http_", r.status))
 	}
 	return &refused
+}
+
+// asOutbid holds a not_needed that names a root to the checker's rules for outbid, as its bid is on that root.
+func asOutbid(refusal *auction.Refusal) *auction.Refusal {
+	if _, named := refusal.BeatenOn(); named || refusal.Code == auction.NotNeeded && strings.HasPrefix(refusal.Detail, wholebody.BelowFloor) {
+		refusal.Code = auction.Outbid
+	}
+	return refusal
 }
 
 func (r *reply) isSSZ() bool { return strings.HasPrefix(r.header.Get("Content-Type"), mediaSSZ) }

@@ -101,6 +101,7 @@ func (*fakeNetwork) ListsBuilder(auction.PublicKey) bool       { return true }
 func (*fakeNetwork) ConsentsToFirmBids(auction.PublicKey) bool { return false }
 
 func (*fakeNetwork) TurnedAway(*ingest.Offer, error)      {}
+func (*fakeNetwork) Holding(*ingest.Offer) func()         { return func() {} }
 func (*fakeNetwork) AllowsBuilder(auction.PublicKey) bool { return true }
 func (*fakeNetwork) Duties() ([]ingest.Duty, error)       { return nil, nil }
 

@@ -117,7 +117,7 @@ func (b *bidding) sendFrame(ctx context.Context, a *attempt, sent *dehydrator) e
 	}
 	answer, err := await(ctx)
 	if refusal := answer.Refusal(); refusal != nil {
-		return new(builder.RefusedError(*refusal))
+		return new(builder.RefusedError(*asOutbid(refusal)))
 	}
 	return err
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 // riseWithNewPayloads offers bids for a time, each better than all before it and sharing no byte with them.
@@ -45,7 +44,7 @@ func TestSchedulersSlowDownToWhatASharedVolumeCanTake(t *testing.T) {
 			assert.Less(t, w.volume.longestWait, time.Second)
 			assert.True(t, bids[len(bids)-1].acked(), "the best bid was not saved")
 			for _, b := range bids {
-				require.True(t, b.acked() || b.refusal != nil && b.refusal.Code == auction.Outbid, "%v was answered %v", b, b.refusal)
+				require.True(t, b.acked() || b.refusal != nil && saysBeaten(b.refusal), "%v was answered %v", b, b.refusal)
 			}
 		})
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -158,13 +157,7 @@ func TestABidThatNamesNoRootIsToldOnWhichItIsOutbid(t *testing.T) {
 }
 
 func TestABidThatNamesNoRootIsNotOutbidByAnotherRoots(t *testing.T) {
-	var breach error
-	tell(t, func(s story) {
-		if b := s.bidOnANewRoot(300*ms, false); b.refusal != nil && b.refusal.Code == auction.Outbid {
-			breach = errors.New("it was called outbid by the old root's bid")
-		}
-	})
-	knownbug.Expect(t, "C7", breach)
+	tell(t, func(s story) { require.Equal(t, auction.NotNeeded, s.bidOnANewRoot(300*ms, false).refusal.Code) })
 }
 
 func TestABidOnARootThatNoNodeAnnouncesIsNotOutbid(t *testing.T) {

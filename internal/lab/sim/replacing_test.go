@@ -68,7 +68,7 @@ func TestTheWinnerFallsToTheRunnerUpAndThenToTheFloor(t *testing.T) {
 			winner  *bid
 		}{{3, lowered}, {2, floor}} {
 			_, code := s.replace(key, 1, next.builder, s.follower(usWest))
-			require.Equal(t, auction.Outbid, code)
+			require.Equal(t, auction.NotNeeded, code)
 			s.settleOn(key, next.winner)
 		}
 		s.runUntil(s.slotStart(1))
@@ -100,7 +100,7 @@ func TestABidThatStillWaitsElsewhereIsReplacedToo(t *testing.T) {
 		s.simulation = 3 * time.Second
 		s.offer(slow, s.follower(tokyo))
 		_, code := s.replace(key, 1, 2, s.follower(usEast))
-		require.Equal(t, auction.Outbid, code)
+		require.Equal(t, auction.NotNeeded, code)
 		s.runFor(s.simulation)
 		s.settleOn(key, floor)
 	})
@@ -125,7 +125,7 @@ func TestARelayThatMissesACutServesNoDateThatItCovers(t *testing.T) {
 		s.storm(weather{loss: 1, kinds: []reflect.Type{reflect.TypeFor[*message.Stored]()}}, 3*time.Second)
 		s.after(100*ms, func() { s.partition(in(tokyo), 400*ms) })
 		_, code := s.replace(key, 1, 2, s.follower(usEast))
-		require.Equal(t, auction.Outbid, code)
+		require.Equal(t, auction.NotNeeded, code)
 		s.pester(everyone, key, time.Second)
 		s.settleOn(key, floor)
 	})

@@ -108,7 +108,7 @@ func (w *world) checkBidAnswer(p *process, b *bid, a host.Answer) {
 	switch {
 	case a.Refusal == nil:
 		w.checkAck(p, b)
-	case a.Refusal.Code == auction.Outbid:
+	case saysBeaten(a.Refusal):
 		w.checkOutbid(p, b, a.Refusal)
 	case a.Refusal == gossip.AheadOfQuorum, a.Refusal.Code == auction.WrongAttributes && b.flaw == nil:
 		w.checkOverruled(p, b)
@@ -120,12 +120,17 @@ func (w *world) checkBidAnswer(p *process, b *bid, a host.Answer) {
 	}
 }
 
-// checkOutbid demands a better bid on the same attributes, or on the other root that the answer names. An unread bid does not show
+func saysBeaten(refusal *auction.Refusal) bool {
+	_, named := refusal.BeatenOn()
+	return named || refusal.Code == auction.Outbid
+}
+
+// checkOutbid demands a better bid on the same attributes, or on the other root that a not_needed names. An unread bid does not show
 // its own, so any with that root may do if the relay had no cause to expect those: its feed lacks them, and most regions' have.
 func (w *world) checkOutbid(p *process, b *bid, refusal *auction.Refusal) {
 	keys, own := []auction.Key{b.Key}, w.chain.on[b.Key].named
 	root, named := refusal.BeatenOn()
-	if !named || b.namesRoot {
+	if !named || b.namesRoot || refusal.Code == auction.Outbid {
 		root = own
 	}
 	if _, live := p.view.liveSince[b.Key]; (!live || !p.view.said[b.Key]) && !w.settledOn(p, b.Key) || w.ledger.reorged[b.Key] {

@@ -123,6 +123,13 @@ func (b *Book) account(builder auction.PublicKey) *account {
 // Arrived notes a bid. Answered must follow, once.
 func (b *Book) Arrived(trace *eth.SignedTrace) { b.inFlight[b.name(refOf(trace))%marks].Add(1) }
 
+// Hold counts a bid as in flight while it waits to be offered.
+func (b *Book) Hold(trace *eth.SignedTrace) (done func()) {
+	count := &b.inFlight[b.name(refOf(trace))%marks]
+	count.Add(1)
+	return func() { count.Add(-1) }
+}
+
 // Answered records what a bid was told, some time after it arrived.
 func (b *Book) Answered(bid Bid, after time.Duration, err error) {
 	now, name := b.now(), b.name(refOf(bid.Trace))
