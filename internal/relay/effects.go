@@ -82,6 +82,8 @@ func (r *Relay) perform(effect host.Effect) {
 		r.slots.Opened(e.Opening)
 		r.verdicts.Opened(e.Opening.Key, eth.ParentRootOf(e.Opening))
 		r.proposers.Opened(e.Opening)
+	case replication.InFlight:
+		r.simulations.InFlight(e.Bid)
 	case window.Learned:
 		r.validator.Learn(e.Bid.Key.Slot, eth.BlobNames(e.Bid)...)
 		r.proposers.Learned(e.Bid)

@@ -11,6 +11,8 @@ A bid in flight also holds lower ones back for 250 ms, and each raise began that
 **Fix.** A region whose receipt is 600 ms overdue is raced by the next, until it gives one. Once a relay's bids have been in flight for 600 ms with none stored, its new ones hold no other relay's back.
 Its own still wait, so a stall of every disk does not turn into a flood.
 
+**A miss.** The simulators' line had a bar of its own, raised by every valid bid, so the case with lost packets still saved only 5 bids of 35. It now hears only of those that replication counts, and saves 26.
+
 **Tests.** `TestRisingBidsAreStoredThoughTheNearestRegionsDeclineThem` and `TestARelayWhoseBidsNeverLandHoldsNoOthersBack` each failed without its rule. The tester's cases pass.
 
 **Cost.** While nothing lands anywhere, each relay sends its own best bid, where only the best of all was sent.

@@ -47,15 +47,18 @@ func (n *news) change(edit func()) {
 	}
 }
 
-// Valid takes a bid that some relay has found valid, or has pledged.
+// Valid spares a bid its run, once it has passed anywhere.
 func (q *Queue) Valid(bid *auction.Bid) {
-	if bid.Pledged {
-		return
+	if !bid.Pledged {
+		q.news.change(func() { q.news.valid[bid.ID] = bid })
 	}
-	if !bid.Replaceable() {
+}
+
+// InFlight holds back the runs of the bids that a firm one will outbid once it is stored.
+func (q *Queue) InFlight(bid *auction.Bid) {
+	if !bid.Pledged {
 		q.desk.valid(bid)
 	}
-	q.news.change(func() { q.news.valid[bid.ID] = bid })
 }
 
 // Leading takes the stored bid that now wins its auction.

@@ -101,6 +101,7 @@ func (r *region) bid(ctx context.Context, relay int, b Block) (auction.Code, tim
 	for _, q := range r.relays {
 		if code == "" {
 			q.Valid(b.Bid)
+			q.InFlight(b.Bid)
 			time.AfterFunc(200*time.Millisecond, func() { q.Leading(b.Bid) })
 		}
 	}
@@ -168,7 +169,7 @@ func TestABidIsRunOnceWhereverItEnters(t *testing.T) {
 				bids.Go(func() { assert.Equal(t, want, codeOf(r.relays[relay].Validate(t.Context(), b))) })
 			}
 			bids.Wait()
-			r.relays[1].Valid(worth(3).Bid) // from another region
+			r.relays[1].InFlight(worth(3).Bid) // from another region
 			require.NoError(t, r.relays[1].Validate(t.Context(), worth(3)))
 			assert.EqualValues(t, 2, r.runs.Load())
 		})

@@ -14,18 +14,24 @@ const (
 	overtakenLimit = 600 * time.Millisecond
 )
 
+// InFlight is an effect: a firm bid is being stored, so lower ones need not be simulated yet.
+type InFlight struct{ Bid *auction.Bid }
+
 // noteInFlight parks lower bids behind a firm one that is being stored, pledged or not. Trying it again does not renew that.
 func (r *Replicator) noteInFlight(f *facts) {
 	if f.bid.Sequence != 0 {
 		return
 	}
 	r.inFlight = slices.DeleteFunc(r.inFlight, func(other *facts) bool {
-		return other == f || r.Now-other.latestAt > overtakenLimit || !other.bid.Rank.Beats(r.storedRank(other.bid.Key))
+		return other == f || r.Now-other.latestAt > usualLimit || !other.bid.Rank.Beats(r.storedRank(other.bid.Key))
 	})
 	for _, other := range r.inFlight {
 		if other.entry == f.entry {
 			f.drySince = min(f.drySince, other.drySince)
 		}
+	}
+	if f.latestAt == 0 && !r.isFutile(f) {
+		r.Emit(InFlight{f.bid})
 	}
 	f.latestAt, r.inFlight = r.Now, append(r.inFlight, f)
 }

@@ -296,10 +296,14 @@ func (p *process) perform(effect host.Effect) {
 		if e.Bid.Pledged {
 			p.world.replacements.steps[e.Bid.StepID()] = p.world.ledger.find(e.Bid)
 		}
-		if p.Voter && !e.Bid.Pledged {
+		if p.Voter && !e.Bid.Pledged && e.Bid.Replaceable() {
 			p.world.simulators[p.Region].line.Valid(p.world.now, e.Bid.Key, e.Bid.Rank)
 		}
 		p.learnBlobs(p.world.ledger.find(e.Bid))
+	case replication.InFlight:
+		if p.Voter && !e.Bid.Pledged {
+			p.world.simulators[p.Region].line.Valid(p.world.now, e.Bid.Key, e.Bid.Rank)
+		}
 	case replication.Placed:
 		p.carrier.Placed(e.Bid.Key.Slot, e.At, p.world.ledger.find(e.Bid).blobs...)
 	}
