@@ -169,7 +169,7 @@ func TestABidIsRunOnceWhereverItEnters(t *testing.T) {
 				bids.Go(func() { assert.Equal(t, want, codeOf(r.relays[relay].Validate(t.Context(), b))) })
 			}
 			bids.Wait()
-			r.relays[1].InFlight(worth(3).Bid) // from another region
+			r.relays[1].Valid(worth(3).Bid) // from another region
 			require.NoError(t, r.relays[1].Validate(t.Context(), worth(3)))
 			assert.EqualValues(t, 2, r.runs.Load())
 		})
