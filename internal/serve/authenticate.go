@@ -2,6 +2,7 @@ package serve
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	// auctionPatience is how long a signed block waits for news of its auction,
 	// which a relay whose feed is behind gets from its peers.
 	auctionPatience = 400 * time.Millisecond
+	// A relay that knows it is behind, as after a start or a pause, waits as long as it would try to deliver.
+	catchUpPatience = 3 * time.Second
 	// It looks less and less often, since thousands of forgeries may be waiting too.
 	firstPoll, lastPoll = 5 * time.Millisecond, 50 * time.Millisecond
 )
@@ -31,8 +34,7 @@ type Auctions interface {
 // Authenticate returns the auctions whose attributes a block has, and whose proposer signed it. There can be several,
 // since a Gloas block does not show its withdrawals. It checks signatures through throttle.
 func Authenticate(ctx context.Context, auctions Auctions, block *eth.SignedBlock, throttle web.Throttle) (proposer auction.PublicKey, keys []auction.Key, err error) {
-	patience, cancel := context.WithTimeout(ctx, auctionPatience)
-	defer cancel()
+	start, nextDoubt := time.Now(), auctionPatience
 	misfits := func(a *eth.Attributes) bool { return block.Fits(a) != nil }
 	for poll := firstPoll; ; poll = min(2*poll, lastPoll) {
 		fitting := slices.DeleteFunc(auctions.Announced(block.Key()), misfits)
@@ -44,8 +46,13 @@ func Authenticate(ctx context.Context, auctions Auctions, block *eth.SignedBlock
 		if err != nil {
 			return proposer, nil, err
 		}
-		if !wait.For(patience, poll) {
-			return proposer, nil, whyNoAuction(ctx, auctions, block)
+		if left := nextDoubt - time.Since(start); left > 0 && wait.For(ctx, min(poll, left)) {
+			continue
+		}
+		why := whyNoAuction(ctx, auctions, block)
+		nextDoubt = time.Since(start) + auctionPatience
+		if refusal, is := errors.AsType[*auction.Refusal](why); !is || refusal.Code != auction.Unavailable || nextDoubt > catchUpPatience || ctx.Err() != nil {
+			return proposer, nil, why
 		}
 	}
 }

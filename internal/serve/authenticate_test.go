@@ -20,6 +20,8 @@ type announced struct {
 	attributes []*eth.Attributes
 	at         time.Time
 	leader     *auction.Bid
+	// stale is set if it has no word from a quorum until then.
+	stale bool
 }
 
 func (a announced) Network() *eth.Network { return a.network }
@@ -31,7 +33,12 @@ func (a announced) Announced(auction.Key) []*eth.Attributes {
 	return append([]*eth.Attributes{}, a.attributes...)
 }
 
-func (a announced) Leader(context.Context, auction.Key) (*auction.Bid, error) { return a.leader, nil }
+func (a announced) Leader(context.Context, auction.Key) (*auction.Bid, error) {
+	if a.stale && time.Now().Before(a.at) {
+		return nil, auction.NoMajority
+	}
+	return a.leader, nil
+}
 
 func TestAuthenticate(t *testing.T) {
 	network := ethtest.Network(eth.Fulu, time.Now(), 12*time.Second)
@@ -57,10 +64,13 @@ func TestAuthenticate(t *testing.T) {
 		attributes []*eth.Attributes
 		after      time.Duration
 		leader     *auction.Bid
+		stale      bool
 		want       auction.Code
 	}{
 		"among rivals":        {attributes: []*eth.Attributes{otherRoot[0], otherKey[0], right}},
 		"announced late":      {attributes: []*eth.Attributes{right}, after: 300 * time.Millisecond},
+		"a relay catching up": {attributes: []*eth.Attributes{right}, after: 1800 * time.Millisecond, stale: true},
+		"a relay cut off":     {attributes: []*eth.Attributes{right}, after: time.Hour, stale: true, want: auction.Unavailable},
 		"never announced":     {want: auction.UnknownBid},
 		"known only by a bid": {attributes: otherRoot, leader: bid, want: auction.Unavailable},
 		"another beacon root": {attributes: otherRoot, want: auction.BlockMismatch},
@@ -71,7 +81,7 @@ func TestAuthenticate(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				relay := announced{network, c.attributes, time.Now().Add(c.after), c.leader}
+				relay := announced{network, c.attributes, time.Now().Add(c.after), c.leader, c.stale}
 				_, keys, err := serve.Authenticate(t.Context(), relay, block, func(_ context.Context, check func() error) error { return check() })
 				if c.want == "" {
 					require.NoError(t, err)
