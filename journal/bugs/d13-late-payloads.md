@@ -8,7 +8,8 @@ second. One relay once logged a missing envelope that others delivered.
 **Cause.** Grandine holds blocks that it has not broadcast, so its holding one proves nothing. Lost packets can defeat any fixed number of tries. The missing envelope was
 never explained.
 
-**Fix.** Before Gloas a relay serves no header while every working node, its own and the voters', is Grandine. Voters say so with an ability, `Unvouching`, which relays of v0.6.0 neither set nor read.
+**Fix.** Before Gloas, if the relay or any voter has only Grandine, no header is served unless two voters have another client that works.
+One was enough at first, until a tester (a model) killed that one as it published, and all 20 requests to the others got 503. Voters with only Grandine say so with an ability, `Unvouching`, which relays of v0.6.0 neither set nor read.
 A node with `unsafe_publishing` does not count as Grandine, since a test chain may have no other. Once a header is signed, no fix is possible for the first two.
 
 - Grandine: take two runs in which relay a gives a block to a Grandine node that relay b also uses, and dies before it tells anyone the answer. In the first the node broadcasts the block. In the second it has seen a rival, so it imports the block
@@ -23,10 +24,13 @@ The other two could not be shown. In the simulator, 2,439 deliveries during rost
 It still excuses a change amid faults, because it counts quorums under one roster only. With a region cut down to one link, before or during the delivery, 140 cases took at
 most 720 ms. An envelope that a tester once saw 2.6 s late did not recur in 80 slots of faults on running relays.
 
+With 1% or 3% of messages lost whole, one or three voters a region, and up to two regions killed as the block came, 1,200 simulated deliveries took at most 710 ms. P4 now states 3%.
+`TestAPayloadArrivesInASecondWithThreePercentLossAndTwoRegionsDead` has ten such runs.
+
 **Tests.** `TestABlockWhosePublisherDiesIsDeliveredThoughNoNodeVouchesForIt` and `TestAPayloadArrivesInASecondThoughMostPacketsAreLost` are expected to fail.
-`TestNoHeaderIsServedWhileNoNodeCouldVouchForItsBlock` fails without the fix. `TestAPayloadArrivesInASecondInEveryRegionThoughOnePacketInAHundredIsLost`, `TestARegionDeliversInASecondThroughItsOnlyLink` and `TestFixedSeeds` pass.
+`TestNoHeaderIsServedWhileOneCrashCouldLeaveNoNodeToVouch` fails without the fix. `TestAPayloadArrivesInASecondInEveryRegionThoughOnePacketInAHundredIsLost`, `TestARegionDeliversInASecondThroughItsOnlyLink` and `TestFixedSeeds` pass.
 
 **Failed attempts.** Taking a block's votes as proof was judged on paper. They come at 4 s, when a payload is of no more use to the proposer.
 
-**Cost.** A network with only Grandine nodes sells nothing before Gloas. So two fault tests now have one relay with another client, whose node cannot help them:
+**Cost.** A network that has Grandine at all but one of its voters sells nothing before Gloas. So two fault tests now have two relays with another client, whose nodes cannot help them:
 `TestOnlyAPublishedBlockIsRevealedAndNoneIsCalledRejected`, and the case `grandine-forgotten`.

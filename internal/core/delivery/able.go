@@ -10,7 +10,7 @@ import (
 
 var (
 	noPublisher = auction.Refuse(auction.Unavailable, "neither this relay nor any voter has a working beacon node, so no block could be published")
-	noVoucher   = auction.Refuse(auction.Unavailable, "only Grandine beacon nodes work, and none could show that a block is public if its relay died: run another client too")
+	noVoucher   = auction.Refuse(auction.Unavailable, "Grandine could not show that a block is public if its relay died, and fewer than two voters have another client that works")
 	fewSigners  = auction.Refuse(auction.Unavailable, "no quorum of voters has both the builder's key and a working beacon node, so an envelope might not follow")
 	fewVotes    = auction.Refuse(auction.Unavailable, "too few voters can write to their disks, so a signed block could not claim its slot")
 )
@@ -23,7 +23,6 @@ func (d *Deliverer) WhyNotDeliver(slot auction.Slot) *auction.Refusal {
 	}
 	stuck := able(message.StuckIn(slot))
 	votes := func(id roster.RelayID) bool { return d.Peers.Able(id, message.Answers, d.Now) && !stuck(id) }
-	vouches := func(id roster.RelayID) bool { return able(message.Publishes)(id) && !able(message.Unvouching)(id) }
 	switch {
 	case slices.ContainsFunc(d.Roster.AllVoters(), stuck) && !d.Roster.IsQuorum(votes):
 		return fewVotes
@@ -31,8 +30,21 @@ func (d *Deliverer) WhyNotDeliver(slot auction.Slot) *auction.Refusal {
 		return fewSigners
 	case !d.node.FeedConnected() && !slices.ContainsFunc(d.Roster.AllVoters(), able(message.Publishes)):
 		return noPublisher
-	case !d.hasEnvelope(slot) && !d.node.FeedVouches() && !slices.ContainsFunc(d.Roster.AllVoters(), vouches):
+	case !d.hasEnvelope(slot) && d.lacksVouchers():
 		return noVoucher
 	}
 	return nil
+}
+
+// lacksVouchers reports whether the death of a block's publisher could leave working nodes, but none that can vouch for it. Relays ask only voters.
+func (d *Deliverer) lacksVouchers() bool {
+	vouchers, needed := 0, d.node.FeedConnected() && !d.node.FeedVouches()
+	for _, id := range d.Roster.AllVoters() {
+		if d.Peers.Able(id, message.Publishes|message.Unvouching, d.Now) {
+			needed = true
+		} else if d.Peers.Able(id, message.Publishes, d.Now) {
+			vouchers++
+		}
+	}
+	return needed && vouchers < 2
 }

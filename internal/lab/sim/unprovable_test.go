@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,22 +12,22 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-func TestNoHeaderIsServedWhileNoNodeCouldVouchForItsBlock(t *testing.T) {
+func TestNoHeaderIsServedWhileOneCrashCouldLeaveNoNodeToVouch(t *testing.T) {
 	tellInSlotsOf(t, 6*time.Second, func(s story) {
 		s.runUntil(2 * time.Second)
-		key, asked, other := s.open(1), s.follower(tokyo), s.voters(usEast)[0]
+		key, asked := s.open(1), s.follower(tokyo)
 		s.runFor(time.Second)
 		s.save(key, 1, usEast)
-		for _, mixed := range []bool{false, true} {
+		for others := range 3 {
 			for _, r := range s.relays {
-				r.feed.unvouching = !mixed || r != other
+				r.feed.unvouching = !slices.Contains(s.voters(usEast)[:others], r)
 				r.process.observe()
 			}
 			s.runFor(time.Second)
 			refusal := s.headerToSign(asked, key).Refusal
-			require.Equal(t, mixed, refusal == nil, refusal)
+			require.Equal(t, others == 2, refusal == nil, refusal)
 		}
-		require.Len(t, s.violations, 1, "the check of service has no excuse for that refusal")
+		require.Len(t, s.violations, 1, "the check of service has no excuse for those refusals")
 		s.violations = nil
 	})
 }
@@ -56,6 +57,20 @@ func TestAPayloadArrivesInASecondThoughMostPacketsAreLost(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "D13", breach)
+}
+
+// Each message is lost whole, as if it had no parity.
+func TestAPayloadArrivesInASecondWithThreePercentLossAndTwoRegionsDead(t *testing.T) {
+	for region := range roster.Region(5) {
+		tell(t, func(s story) {
+			signed := s.blockToSend()
+			s.storm(weather{loss: 0.03}, time.Hour)
+			for _, r := range s.list(in((region+1)%5, (region+2)%5)) {
+				s.stop(r, crash, time.Hour)
+			}
+			s.awaitDelivery(s.deliver(signed, s.follower(region), true))
+		})
+	}
 }
 
 func TestAPayloadArrivesInASecondInEveryRegionThoughOnePacketInAHundredIsLost(t *testing.T) {
