@@ -23,6 +23,7 @@ type contents struct {
 // contentsOf is first called while the slot is being claimed, as a large envelope takes long to hash. It sends nothing.
 func (r *Relay) contentsOf(block []byte, bid *auction.Bid) contents {
 	return r.prepared.once(block, bid.Ref(), func() contents {
+		r.makeWayForBlock()
 		_, p, err := r.payloads.Payload(bid.Ref())
 		if err != nil {
 			return contents{verdict: auction.NoPayload, err: err}
@@ -42,6 +43,13 @@ func (r *Relay) contentsOf(block []byte, bid *auction.Bid) contents {
 		}
 		return c
 	})
+}
+
+// makeWayForBlock puts off background work. It follows a block's payload, and not its requests, which anyone can repeat.
+func (r *Relay) makeWayForBlock() {
+	pause := min(auction.DeliveryTime, r.network.SlotDuration/12)
+	r.registry.Yield(pause)
+	go r.repairer.Yield(pause)
 }
 
 // prepared has the contents of the latest blocks, newest first. The zero value is empty.

@@ -134,8 +134,14 @@ func (r *Registry) Lookup(ctx context.Context, validator auction.PublicKey) (eth
 	return parse(record)
 }
 
-// Yield checks signatures on only one core for a while, to leave the rest to a burst of bids.
-func (r *Registry) Yield(pause time.Duration) { r.yieldUntil.Store(new(time.Now().Add(pause))) }
+// Yield checks signatures on only one core for a while, to leave the rest to a burst of bids or a signed block.
+func (r *Registry) Yield(pause time.Duration) {
+	for until := time.Now().Add(pause); ; {
+		if old := r.yieldUntil.Load(); old != nil && old.After(until) || r.yieldUntil.CompareAndSwap(old, &until) {
+			return
+		}
+	}
+}
 
 // Count returns how many validators are registered.
 func (r *Registry) Count() int { return r.table.Count() }

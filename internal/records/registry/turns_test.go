@@ -51,6 +51,7 @@ func TestOneCheckRunsAtATimeWhileYielding(t *testing.T) {
 	require.NoError(t, c.register(t, 0, registration(0, 1, 'a')))
 
 	r.Yield(time.Minute)
+	r.Yield(0) // which must not end the longer one
 	done := make(chan error, 1)
 	go func() { done <- c.register(t, 0, registration(0, 2, 'a')) }()
 	require.Never(t, func() bool { return len(done) > 0 }, 200*time.Millisecond, 10*time.Millisecond)
