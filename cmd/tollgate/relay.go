@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/relay"
+	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
 type relayCmd struct {
@@ -20,6 +21,9 @@ type relayCmd struct {
 func (c *relayCmd) Run(ctx context.Context) error {
 	setup, err := config.LoadSetup(c.Config)
 	if err != nil {
+		return err
+	}
+	if err := web.CheckFileLimit(); err != nil {
 		return err
 	}
 	limitMemory()

@@ -9,7 +9,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -109,13 +108,6 @@ func (l *listener) run(from net.Listener) {
 		case <-l.ctx.Done():
 		}
 	}
-}
-
-// maxSockets leaves the rest of the relay some files to open.
-func maxSockets() int {
-	files := syscall.Rlimit{Cur: 1024}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
-	return int(min(files.Cur-min(files.Cur/2, 1024), 1<<15))
 }
 
 // enqueue has a socket wait with no goroutine or buffer. Closing it would only bring its sender back at once.
