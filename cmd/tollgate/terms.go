@@ -103,10 +103,10 @@ func readList[T any, P parsable[T]](path string) ([]T, error) {
 	return parseList[T, P](path, string(text))
 }
 
-// parseList reads hex values between any spaces, commas, quotes and brackets. A # starts a comment.
+// parseList reads hex values between any spaces, commas, semicolons, quotes and brackets. A # starts a comment.
 func parseList[T any, P parsable[T]](name, text string) (list []T, _ error) {
 	unclosed := 0
-	isGap := func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(",\"[]\ufeff", r) }
+	isGap := func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(",;'\"[]\ufeff", r) }
 	for i, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		unclosed += strings.Count(line, "[") - strings.Count(line, "]")
@@ -134,6 +134,8 @@ func strayText(word string) error {
 		return errors.New("delete this code fence")
 	case strings.HasPrefix(word, "//"), strings.HasPrefix(word, "/*"):
 		return errors.New("begin a comment with #")
+	case len(word) < 32 && !strings.HasPrefix(word, "0x"):
+		return errors.New("a list has only hex values: delete any heading or other column")
 	}
 	return nil
 }

@@ -13,7 +13,7 @@ import (
 
 func TestAListIsReadHoweverItWasSaved(t *testing.T) {
 	want := []config.Address{{1}, {0xab}}
-	for _, form := range []string{"%s\n%s\n", "\ufeff%s\r\n%s\r\n", `["%s", "%s"]`, "# ours\r%s # one\r\r%s,"} {
+	for _, form := range []string{"%s\n%s\n", "\ufeff%s\r\n%s\r\n", `["%s", "%s"]`, "%s;\n%s;\n", "['%s', '%s']", "# ours\r%s # one\r\r%s,"} {
 		list, err := parseList[config.Address]("list", fmt.Sprintf(form, want[0], want[1]))
 		require.NoError(t, err, form)
 		require.Equal(t, want, list)
@@ -22,6 +22,8 @@ func TestAListIsReadHoweverItWasSaved(t *testing.T) {
 	require.ErrorContains(t, err, `list, line 2: "0x12": not an address`)
 	for form, want := range map[string]string{
 		"[\n// ours\n%q]":    `line 2: "//": begin a comment with #`,
+		"address\n%s":        `line 1: "address": a list has only hex values`,
+		"%s,12":              `line 1: "12": a list has only hex values`,
 		"[%q /*ours*/]":      `line 1: "/*ours*/": begin a comment with #`,
 		"```json\n[%q]\n```": "line 1: \"```json\": delete this code fence",
 	} {
