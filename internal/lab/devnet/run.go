@@ -76,7 +76,7 @@ func (d *Devnet) during(s *saboteur, work func(context.Context) error, parts ...
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(d.alive)
 	defer cancel()
-	for _, part := range append(parts, d.sampler().Run, s.run) {
+	for _, part := range append(parts, d.sampler().Run, s.run, d.reportStalls) {
 		background.Go(func() { part(ctx) })
 	}
 	if err := work(ctx); err != nil {
