@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
-	"github.com/tollgate-relay/tollgate/internal/base/testbuild"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/chain/hydration"
@@ -20,7 +19,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/gateway/tcpbids"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
-	"github.com/tollgate-relay/tollgate/internal/lab/history"
 	"github.com/tollgate-relay/tollgate/internal/web/webtest"
 )
 
@@ -133,9 +131,6 @@ func (n *network) risingBids(body *ethtest.Body, listBytes int) func(*chain.Pare
 
 // Gossip takes an envelope of 10 MiB at most, and blobs come on top.
 func TestTheLargestBlockFitsEveryInterfaceAndIsReadBackAndPublished(t *testing.T) {
-	if testbuild.Race() {
-		t.Skip("relays that check blobs run without the race detector, which would only slow the test's own forging")
-	}
 	n := startNetwork(t, threeRelays...)
 	body := ethtest.NewBody(eth.Gloas, 1, 1000, 72)
 	body.Transactions = ethtest.Transactions(1, 10_000, 750)
@@ -152,11 +147,12 @@ func TestTheLargestBlockFitsEveryInterfaceAndIsReadBackAndPublished(t *testing.T
 		}, longPatience, 10*time.Millisecond, through.name)
 		require.True(t, bytes.Equal(sent, got), through.name)
 	}
+	var signed []ethtest.PayloadBid
 	isPublished := func() bool {
-		return slices.ContainsFunc(n.Recorder.History().Publications, func(p *history.Publication) bool { return p.Rejected == "" })
+		return slices.ContainsFunc(signed, func(served ethtest.PayloadBid) bool { accepted, _ := n.envelopes(served); return accepted > 0 })
 	}
 	// On a busy machine a slot can end first.
-	for deadline := time.Now().Add(2 * longPatience); !isPublished(); {
+	for deadline := time.Now().Add(longPatience); !isPublished(); {
 		require.True(t, time.Now().Before(deadline), "no envelope was accepted")
 		bid, _ := n.saveBy(t, all[0], new(hydrationtest.Sender), block)
 		slot := n.Plan.Slot(bid.Trace.Slot)
@@ -164,6 +160,7 @@ func TestTheLargestBlockFitsEveryInterfaceAndIsReadBackAndPublished(t *testing.T
 		sleepUntil(slot.Start)
 		offer := n.insist(t, usWest, payloadBidPath(a), sszType, ethtest.Encode(n.auth(a, ethtest.URL), true))
 		if served, err := ethtest.ParsePayloadBid(offer.body, true); err == nil {
+			signed = append(signed, served)
 			headers := webtest.Headers{"Content-Type": sszType, "Eth-Consensus-Version": "gloas"}
 			ask(t, n.Relays()[euWest].URL+beaconBlocks, headers, bytes.NewReader(served.SignBlock(n.eth, a).SSZ()))
 			for !isPublished() && n.eth.SlotAt(time.Now()) == a.Slot {
