@@ -69,6 +69,18 @@ It costs a healthy network nothing that three alternating runs could show. `ospr
   The requests pass through the devnet's proxy, which was as short of CPU as the relays, and the checker cannot see that wait.
 - The simulator does not collapse, since its starved relays get no slower with more work. The rules run there, but only unit tests fail without them.
 
+## Later attempts
+
+Each ran seeds 1 to 3 of the case with 15 relays on two cores, on a busy host. Every run sold its three slots. Seed 3's report timed no delivery. None was kept.
+
+| Change | Headers refused | Slowest delivery |
+|---|---|---|
+| None | 8%, 6%, 46% | 2.9 and 3.3 s |
+| After an overload, each other region's bid puts off the next grant | 9%, 24%, 9% | 1.8 and 12 s |
+| After an overload, no grant for a second once a slot is claimed | 25%, 32%, 26% | 3.1 and 3.1 s |
+
+In the one history that was read, no bid for the next slot had left during a delivery. The sold slot's last bids were still on their way, and the nodes were sent each envelope 24 to 32 times.
+
 **A slip.** A scheduler that had seen no bid took its first for a large one, and kept resting once it knew better. After a cold start that cost a small bid its slot, in two or three of 22 runs of `faults-short`.
 
 **Wrong guesses.** I first blamed parity that grows with congestion. It was a sixth of the bulk packets. More patience for holders, going by timers alone, saved 55 and 12 bids where its control saved 57 and 5.

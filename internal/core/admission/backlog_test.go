@@ -67,6 +67,22 @@ func TestRegionsTakeTurnsJustAfterAnOverload(t *testing.T) {
 	knownbug.Expect(t, "S10", breach)
 }
 
+// A want does not say how large its bid is, so any bid waits out the rest that large ones have earned.
+func TestABidIsGrantedSoonAfterAnOverloadHasEnded(t *testing.T) {
+	r := newRelay()
+	for wei := range uint64(8) {
+		r.carry(1+wei, largeBid, 10*ms)
+	}
+	r.allLateBy(20 * ms)
+	r.step(r.Tick)
+	r.lateBy(0)
+	var breach error
+	if waited := r.untilGranted(false); waited > time.Second {
+		breach = fmt.Errorf("a bid had no grant for %v, with every core idle", waited)
+	}
+	knownbug.Expect(t, "Y8", breach)
+}
+
 // Its window is empty, but shuts and opens with each swing of its timers.
 func TestASchedulerThatIsNoLongerUsedStopsLending(t *testing.T) {
 	r := newRelay()
