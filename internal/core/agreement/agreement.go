@@ -1,11 +1,11 @@
 // Package agreement makes every relay name the same winner for a moment.
 //
 // Each voter gives its word: for each moment in turn, it echoes one bid of each auction, or none. It never takes
-// that back. A moment's winner is the best bid that a quorum has echoed or beaten for that moment.
+// that back. A moment's winner is the best bid that a quorum has echoed or beaten for that moment, or a better one if voters doubt each other (doubt.go).
 //
 // So the winner is a function of the words, and those do not change. A relay has only some of them, and answers
 // only if the rest cannot matter: the winner must be the same whether they all echo nothing, or all echo a bid that
-// beats every other. A higher echo never lowers the winner, so it is then the same whatever they echo. Two relays that answer
+// beats every other. Neither a higher echo nor a doubt ever lowers the winner, so it is then the same whatever they echo. Two relays that answer
 // have therefore worked out one value, however messages were lost or delayed, and whoever has crashed or paused.
 // Each moment stands alone in that argument, so it holds too while bids are replaced and echoes fall.
 //
@@ -42,6 +42,7 @@ type span struct {
 	given        bool
 	since, until message.Milli
 	oldest       auction.Slot
+	doubts       []message.Doubt
 }
 
 // echoes are those of one auction, earliest first.
@@ -123,15 +124,15 @@ func (w *Words) Winner(key auction.Key, moment message.Milli) (winner *auction.B
 	known |= spoken &^ echoed & w.whose(func(s span) bool { return s.since <= moment })
 
 	slices.SortFunc(standing, func(a, b echo) int { return register.Compare(b.bid, a.bid) })
-	best := func(atLeast Voters) *auction.Bid {
+	best := func(atLeast, doubted Voters) *auction.Bid {
 		for _, e := range standing {
-			if atLeast |= e.voters; w.isQuorum(atLeast) {
+			if atLeast |= e.voters; !w.veto(^atLeast, moment, doubted) {
 				return e.bid
 			}
 		}
 		return nil
 	}
-	if winner = best(0); w.isQuorum(^known) || register.Compare(winner, best(^known)) != 0 {
+	if winner = best(0, 0); !w.veto(known, moment, Everyone) || register.Compare(winner, best(^known, Everyone)) != 0 {
 		return nil, false
 	}
 	return winner, true

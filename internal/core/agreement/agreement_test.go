@@ -40,7 +40,7 @@ func echoing(values ...int) *Words {
 		if wei > 0 {
 			said = []Echo{{Bid: bidOf(wei)}}
 		}
-		w = w.Say(roster.RelayID(voter), 0, 100, 0, said)
+		w = w.Say(roster.RelayID(voter), 0, 100, 0, said, 0)
 	}
 	return w
 }
@@ -89,7 +89,7 @@ func TestEveryAnswerIsTheBestBidThatAQuorumEchoedOrBeat(t *testing.T) {
 					for range now + 1 - from {
 						said[i] = append(said[i], wei)
 					}
-					known[i] = known[i].Say(voters[i], message.Milli(from), message.Milli(now+1), 0, []Echo{{Bid: bidOf(wei), From: message.Milli(from)}})
+					known[i] = known[i].Say(voters[i], message.Milli(from), message.Milli(now+1), 0, []Echo{{Bid: bidOf(wei), From: message.Milli(from)}}, 0)
 				}
 				known[i] = known[i].hearing(known[random.IntN(len(voters))], voters[i]).Forget(0, message.Milli(now-3-random.IntN(9)), noLimit)
 				moment := max(now-random.IntN(12), 0)
@@ -105,8 +105,8 @@ func TestEveryAnswerIsTheBestBidThatAQuorumEchoedOrBeat(t *testing.T) {
 }
 
 func TestAVoterCannotTakeItsWordBack(t *testing.T) {
-	assert.Panics(t, func() { echoing(3).Say(0, 99, 200, 0, nil) })
-	assert.Panics(t, func() { echoing(3).Say(0, 100, 200, 0, []Echo{{Bid: bidOf(4), From: 99}}) })
+	assert.Panics(t, func() { echoing(3).Say(0, 99, 200, 0, nil, 0) })
+	assert.Panics(t, func() { echoing(3).Say(0, 100, 200, 0, []Echo{{Bid: bidOf(4), From: 99}}, 0) })
 }
 
 func TestAnEchoOfAnUnknownBidCountsOnceThatComes(t *testing.T) {
@@ -128,7 +128,7 @@ func TestAWordFromAWrongClockDoesNotOutlastTheFault(t *testing.T) {
 }
 
 func TestOnlyTheLastEchoesBeforeTheHorizonAreKept(t *testing.T) {
-	w := echoing(3, 3).Say(0, 100, 200, 0, []Echo{{Bid: bidOf(4), From: 110}}).Say(1, 100, 200, 0, []Echo{{Bid: bidOf(4), From: 120}}).Forget(0, 150, noLimit)
+	w := echoing(3, 3).Say(0, 100, 200, 0, []Echo{{Bid: bidOf(4), From: 110}}, 0).Say(1, 100, 200, 0, []Echo{{Bid: bidOf(4), From: 120}}, 0).Forget(0, 150, noLimit)
 	assert.Len(t, w.of(key), 1)
 	assert.Zero(t, register.Compare(bidOf(4), w.Last(0, key)))
 	assert.Equal(t, 4, w.value(key, 120))
@@ -140,7 +140,7 @@ func FuzzMerge(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, data []byte) {
 		if m, _ := message.Decode(data); m != nil {
 			if said, is := m.(*message.Said); is {
-				w := echoing(3).Merge(&said.Words, 0, noLimit, anyBid).Forget(0, 10, noLimit).Say(0, 100, 200, 0, nil)
+				w := echoing(3).Merge(&said.Words, 0, noLimit, anyBid).Forget(0, 10, noLimit).Say(0, 100, 200, 0, nil, 0)
 				echoing().hearing(w, follower).value(key, 50)
 			}
 		}
@@ -148,8 +148,10 @@ func FuzzMerge(f *testing.F) {
 }
 
 func TestAWinnerFallsOnceNoQuorumEchoesIt(t *testing.T) {
-	told := echoing(5, 5, 5).Say(0, 100, 200, 0, []Echo{{Key: key, From: 110}}).
-		Say(1, 100, 200, 0, []Echo{{Bid: bidOf(3), From: 120}, {Key: key, From: 130}}).Say(2, 100, 200, 0, nil)
+	told := echoing(5, 5, 5).Say(0, 100, 200, 0, []Echo{{Key: key, From: 110}}, 0).Say(
+		1, 100, 200, 0, []Echo{{Bid: bidOf(3), From: 120}, {Key: key, From: 130}}, 0).Say(
+		2, 100, 200, 0, nil, 0)
+
 	for _, w := range []*Words{told, echoing().hearing(told, follower)} {
 		for moment, want := range map[message.Milli]int{115: 5, 125: 3, 135: 0} {
 			assert.Equal(t, want, w.value(key, moment))

@@ -22,13 +22,14 @@ type Echo struct {
 }
 
 // Say adds the moments of a span to a voter's word. If it has one, they must follow on from that.
-func (w *Words) Say(voter roster.RelayID, from, until message.Milli, oldest auction.Slot, said []Echo) *Words {
+func (w *Words) Say(voter roster.RelayID, from, until message.Milli, oldest auction.Slot, said []Echo, doubted Voters) *Words {
 	next, seat := w.clone(), slices.Index(w.roster.AllVoters(), voter)
 	s := &next.spans[seat]
 	if !s.given {
 		*s = span{given: true, since: from, until: from}
 	}
 	host.Assert(s.until == from && from < until, "a voter speaks for each moment once, in order")
+	s.doubt(doubted)
 	s.until, s.oldest = until, oldest
 	for _, e := range said {
 		host.Assert(from <= e.From && e.From < until, "a voter echoes only for the moments that it is speaking for")
@@ -61,7 +62,7 @@ func (w *Words) Describe(voters Voters, at message.Milli) message.Words {
 				m.Oldest = s.oldest
 			}
 			m.Voters |= 1 << seat
-			m.Spans = append(m.Spans, message.Span{Since: s.since - at, Until: s.until - at, Oldest: s.oldest - m.Oldest})
+			m.Spans = append(m.Spans, message.Span{Since: s.since - at, Until: s.until - at, Oldest: s.oldest - m.Oldest, Doubts: shifted(s.doubts, -at)})
 		}
 	}
 	for _, a := range w.auctions {
@@ -93,11 +94,13 @@ func (w *Words) Merge(m *message.Words, self roster.RelayID, limit message.Milli
 		if m.Voters&(1<<seat) == 0 {
 			continue
 		}
-		news := span{given: true, since: m.At + spans[0].Since, until: m.At + spans[0].Until, oldest: m.Oldest + spans[0].Oldest}
+		told := spans[0]
+		news := span{given: true, since: m.At + told.Since, until: m.At + told.Until, oldest: m.Oldest + told.Oldest}
 		if spans = spans[1:]; news.until <= limit && (!held.given || news.until > held.until) && w.roster.AllVoters()[seat] != self {
 			if newer == 0 {
 				next = w.clone()
 			}
+			news.doubts = shifted(told.Doubts, m.At)
 			next.spans[seat], newer = news, newer|1<<seat
 		}
 	}
@@ -150,6 +153,9 @@ func (w *Words) Forget(oldest auction.Slot, horizon, limit message.Milli) *Words
 	next := w.clone()
 	for seat, s := range w.spans {
 		next.spans[seat] = span{given: s.given && horizon < s.until && s.until <= limit, since: max(s.since, horizon), until: s.until, oldest: max(s.oldest, oldest)}
+		if next.spans[seat].given {
+			next.spans[seat].doubts = s.doubts[max(s.doubtAt(horizon), 0):]
+		}
 	}
 	next.auctions = slices.DeleteFunc(next.auctions, func(a echoes) bool { return a.key.Slot < oldest })
 	next.silence(^next.whose(func(span) bool { return true }))

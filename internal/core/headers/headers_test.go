@@ -177,7 +177,7 @@ func (r relay) hearOf(voter roster.RelayID, until time.Duration, steps ...regist
 			said = append(said, agreement.Echo{Bid: step.Bid, From: message.MilliOf(step.VisibleAt)})
 		}
 	}
-	words := agreement.New(r.host.Roster).Say(voter, 0, message.MilliOf(until), 0, said)
+	words := agreement.New(r.host.Roster).Say(voter, 0, message.MilliOf(until), 0, said, 0)
 	r.gossip.Visibility.Speak()
 	r.gossip.Visibility.Absorb(new(words.Describe(agreement.Everyone, 0)))
 	r.gossip.Visibility.Tick()

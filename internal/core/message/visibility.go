@@ -107,6 +107,14 @@ type Words struct {
 type Span struct {
 	Since, Until Milli
 	Oldest       auction.Slot
+	// Doubts is empty if the voter has had none. Otherwise those before its first are unknown.
+	Doubts []Doubt `level:"7"`
+}
+
+// Doubt names the voters that a word does not count on, from a moment until the next Doubt.
+type Doubt struct {
+	From Milli
+	Of   uint64
 }
 
 // Echoes are those of one auction.

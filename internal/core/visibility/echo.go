@@ -56,7 +56,7 @@ func (t *Table) Speak() {
 			said = t.appendWinners(said, a, last, until)
 		}
 	}
-	t.words, t.spoken = t.words.Say(h.Self.ID, t.spoken, until, t.window.Oldest(), said), until
+	t.words, t.spoken = t.words.Say(h.Self.ID, t.spoken, until, t.window.Oldest(), said, t.doubted(until)), until
 }
 
 // appendEchoes adds an echo for each step above the last that is the best at some moment before a time.

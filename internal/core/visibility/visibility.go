@@ -65,6 +65,8 @@ type Table struct {
 	stored map[message.BidName]register.Step
 
 	startedAt, forgotAt time.Duration
+	// heardAt has the last message from each region's voters.
+	heardAt [roster.MaxRegions]time.Duration
 }
 
 type attempt struct {

@@ -82,11 +82,11 @@ var gossipMutants = []mutant{
 	},
 	{
 		"proof needs a quorum's words", Agreed, "agreement/agreement.go",
-		"w.isQuorum(^known) || ", "",
+		"!w.veto(known, moment, Everyone) || ", "",
 	},
 	{
 		"a word that is missing may be higher", Agreed, "agreement/agreement.go",
-		"best(^known)", "winner",
+		"best(^known, Everyone)", "winner",
 	},
 	{
 		"a word counts only for the moments that it has reached", Agreed, "agreement/agreement.go",

@@ -1,0 +1,61 @@
+package agreement
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
+)
+
+func TestADoubtedVoterBreaksNoTie(t *testing.T) {
+	tied := echoing(5).Say(1, 0, 100, 0, []Echo{{Bid: bidOf(3)}}, 1<<2)
+	assert.Equal(t, 5, echoing().hearing(tied, follower).value(key, 50))
+	for _, wei := range []int{1, 3, 4, 5, 9} {
+		assert.Equal(t, 5, tied.Say(2, 0, 100, 0, []Echo{{Bid: bidOf(wei)}}, 0).value(key, 50))
+	}
+}
+
+func TestAVoterDoubtsOnlyWhatAQuorumCanSpare(t *testing.T) {
+	assert.EqualValues(t, 0b010, echoing(1, 1, 1).Spare([]roster.Region{1, 2}))
+	assert.EqualValues(t, 0b100, echoing(1, 1).Spare([]roster.Region{1}))
+	assert.Zero(t, echoing(1).Spare([]roster.Region{1}))
+}
+
+// Voters echo and doubt anything, and relays pass on what they have and forget at their own pace.
+func TestAMomentHasOneWinnerWhateverIsDoubtedOrForgotten(t *testing.T) {
+	random, compared := rand.New(rand.NewPCG(1, 1)), 0
+	for _, r := range []*roster.Roster{rostertest.Voters(1, 1, 1), rostertest.Voters(3, 1, 3), rostertest.Voters(1, 3, 1, 1), rostertest.Voters(1, 1, 1, 1, 1)} {
+		for range 50 {
+			voters, winners := r.AllVoters(), map[message.Milli]int{}
+			known, spoken := make([]*Words, len(voters)), make([]message.Milli, len(voters))
+			for i := range known {
+				known[i] = New(r)
+			}
+			for step := range message.Milli(600) {
+				i, now := random.IntN(len(voters)), step/10
+				if from := spoken[i]; from <= now {
+					var said []Echo
+					if random.IntN(4) == 0 {
+						said = []Echo{{Bid: bidOf(1 + random.IntN(2)), From: from}}
+					}
+					known[i], spoken[i] = known[i].Say(voters[i], from, now+1, 0, said, known[i].Region(roster.Region(random.IntN(3)))*random.Uint64N(2)), now+1
+				}
+				known[i] = known[i].hearing(known[random.IntN(len(voters))], voters[i]).Forget(0, now-3-message.Milli(random.IntN(9)), noLimit)
+				moment := now - message.Milli(random.IntN(12))
+				if got := known[i].value(key, moment); got >= 0 {
+					if first, named := winners[moment]; named {
+						compared++
+						require.Equal(t, first, got)
+					}
+					winners[moment] = got
+				}
+			}
+		}
+	}
+	assert.Greater(t, compared, 20_000)
+}

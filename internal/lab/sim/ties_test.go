@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// loseAsABidIsStored cuts regions off some time after a bid has entered, and asks every relay for the dates that follow.
+func loseAsABidIsStored(t *testing.T, seed uint64, sites, voters, lost int, got *tally) {
+	t.Helper()
+	sh := shape{slotDuration: 12 * time.Second, linkPercent: 100}
+	for site := range sites {
+		sh.regions = append(sh.regions, region{site: site * 4 / (sites - 1), voters: voters})
+	}
+	s := story{newWorld(sh, newDice(seed), Trace{}), t}
+	s.startAll()
+	s.runUntil(0)
+	key, regions := s.open(1), shuffled(s.dice, []roster.Region{0, 1, 2, 3, 4}[:sites])
+	s.runFor(staleLimit)
+	for wei := range uint64(3) {
+		s.after(s.upTo(100*ms), func() { s.offer(s.newBid(key, 1+wei, 1), pick(s.dice, s.relays...)) })
+	}
+	s.runFor(s.between(50*ms, 200*ms))
+	gone := in(regions[:lost]...)
+	// A region that still hears the rest serves by its own word, which they never get.
+	if s.cut(gone, gone.others, time.Hour); seed%2 == 0 {
+		s.cut(gone.others, gone, time.Hour)
+	}
+	for range 25 {
+		s.askAll(key, gone, got)
+		s.runFor(10 * ms)
+	}
+	s.runFor(time.Second)
+	assert.Empty(t, s.violations)
+}
+
+func TestNoDateIsRefusedWhenARegionIsCutOffAsABidIsStored(t *testing.T) {
+	t.Parallel()
+	for _, voters := range []int{1, 3} {
+		got := &tally{}
+		for seed := range uint64(400 / voters) {
+			loseAsABidIsStored(t, seed, 5, voters, 1, got)
+		}
+		assert.Zero(t, got.split+got.refused, "%d voters a region: %v", voters, got)
+	}
+}
+
+func TestNoDateIsRefusedWhenThatLeavesABareQuorum(t *testing.T) {
+	t.Parallel()
+	var breach error
+	for _, sites := range []int{3, 5} {
+		got := &tally{}
+		for seed := range uint64(100) {
+			loseAsABidIsStored(t, seed, sites, 1, sites/2, got)
+		}
+		if assert.Zero(t, got.split); got.refused > 0 {
+			breach = errors.New(got.String())
+		}
+	}
+	knownbug.Expect(t, "R13", breach)
+}
