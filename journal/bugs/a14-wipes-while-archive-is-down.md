@@ -11,6 +11,7 @@ They remain only for level 6, where no poll can be sent.
 What a relay has checked goes back whenever an earlier slot gains a bid. What a start on a full disk, or level 6, has disowned is taken back.
 
 Waiting for every voter was not chosen, since one relay's bad key would then fill every disk.
+A tester found that one dead voter and one flipped bit stopped all retention. So a quorum now goes on without a voter that has been gone for a minute, and takes its slots back if that returns (`TestRetentionDoesWithoutAVoterUntilItReturnsWithALastCopy`).
 
 **Tests.** `TestAVoterWhoseUploadsAreAheadDisownsNoSlotThatWaits`, `TestWipesLoseNoBidThatWaitsForTheArchive`, `TestOneVotersArchiveFillsNoOtherDisk`, and the seeds of `internal/lab/aging`.
 

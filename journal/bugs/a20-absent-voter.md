@@ -9,4 +9,6 @@ A wipe can then no longer hide it. A relay also looks before it says `unknown_bi
 
 **Tests.** `TestAVoterThatWasAwayVouchesForNoSlotThatExpiredMeanwhile`, whose voters now look after they delete, as running ones do. `TestARelayThatWasAwayFindsOutWhatHasLapsed`, and `internal/lab/aging`.
 
+**Failed attempt.** At first a slot also lapsed if all who kept it were being refilled. A tester found that a restore of all then spread one voter's deletions (`TestOneVotersRetentionHasNotLapsedWhileTheOthersAreChecked`).
+
 **Cost.** With `retention`, each relay calls each voter once a slot. A read-back of an unknown old bid takes one more round trip.

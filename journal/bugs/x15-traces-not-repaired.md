@@ -15,6 +15,7 @@
 `internal/lab/aging` found two more ways to a 410, in 6 of its first 60 seeds. A full disk wrote no rows for its last bids, and deleted each slot before its audit could end, which counted as a loss.
 On running relays, a slot that expired during a change of roster was in nobody's tenure. All three are fixed.
 The first version also let `REPAIR` reach 0 before the other voters could say what they had, which lost a slot or two in quick changes of roster.
+A tester found that it counted on a dead voter's disk (`TestMendingDoesNotCountOnASilentDisk`).
 
 **Tests.** `TestTracesOutliveWipesInTurn`, `TestListsOfSeveralPagesAreMendedWhole`, `TestPartOfAListEarnsNoTenure`, `TestATenureCoversItsRostersLastSlots` and those seeds.
 

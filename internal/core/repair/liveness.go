@@ -143,6 +143,9 @@ func (m *Machine) reached(now time.Duration, id roster.RelayID) {
 	if p == nil {
 		return
 	}
+	if p.gone || p.waived {
+		m.poll.noteReturn()
+	}
 	p.reachedAt, p.awaited, p.gone, p.waived = now, false, false, false
 	m.assign(now)
 	for _, slots := range p.missed {

@@ -23,6 +23,21 @@ type poll struct {
 	answers, earlier map[roster.RelayID]Polled
 	// cleared is the slot before which every bid has been shown to be archived.
 	cleared auction.Slot
+	// hasty is set if that did without a voter that is gone, and begun once TakeBack has been called.
+	hasty, begun bool
+}
+
+// TakeBack reports, once, that Cleared has started again from nothing. The disk must then take copies of any slot.
+func (m *Machine) TakeBack() (due bool) {
+	due, m.poll.begun = !m.poll.begun, true
+	return due
+}
+
+// noteReturn is for a voter that was gone, and may have the last copy of a bid that no archive has.
+func (p *poll) noteReturn() {
+	if p.hasty {
+		p.cleared, p.hasty, p.begun = 0, false, false
+	}
 }
 
 // Cleared returns how far the slots before one may expire at a relay with an archive. If that is short of it, it polls for more.
@@ -57,6 +72,8 @@ func (m *Machine) takePolled(from roster.RelayID, answer *Polled) {
 	for _, id := range m.asked {
 		if below := p.answers[id].Below; below > p.cleared && m.isArchived(below) {
 			p.cleared = below
+		} else if below > p.cleared && m.isArchivedByTheRest(below) {
+			p.cleared, p.hasty = below, true
 		}
 	}
 }
@@ -64,10 +81,9 @@ func (m *Machine) takePolled(from roster.RelayID, answer *Polled) {
 func (m *Machine) isArchived(before auction.Slot) bool {
 	p := &m.poll
 	waits := func(id roster.RelayID) bool { return p.answers[id].Below < before }
-	awaited := func(id roster.RelayID) bool { return waits(id) && (id == m.self || !m.peers[id].waived) }
 	if m.past.Untraced {
 		return false
-	} else if !slices.ContainsFunc(m.asked, awaited) {
+	} else if !slices.ContainsFunc(m.asked, waits) {
 		return true
 	}
 	// A follower does not know the former rosters.
@@ -76,5 +92,13 @@ func (m *Machine) isArchived(before auction.Slot) bool {
 			earlier, known := p.earlier[id]
 			return waits(id) || !known || earlier.WholeFrom != p.answers[id].WholeFrom || earlier.WholeFrom >= r.Until
 		})
+	})
+}
+
+// isArchivedByTheRest does without the voters that are gone, or the last quorum's disks would fill.
+func (m *Machine) isArchivedByTheRest(before auction.Slot) bool {
+	done := func(id roster.RelayID) bool { return m.poll.answers[id].Below >= before }
+	return !m.past.Untraced && m.roster.IsQuorum(done) && !slices.ContainsFunc(m.asked, func(id roster.RelayID) bool {
+		return !done(id) && (id == m.self || !m.peers[id].gone && !m.peers[id].waived)
 	})
 }

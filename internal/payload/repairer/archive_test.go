@@ -167,3 +167,25 @@ func TestAFullDiskDisownsNoMoreThanFreesIt(t *testing.T) {
 		require.Zero(t, disk.VouchesFrom())
 	}
 }
+
+func TestRetentionDoesWithoutAVoterUntilItReturnsWithALastCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, b, shelf := newCluster(t, 0), storetest.NewBuilder(1).Block(10), &fullShelf{Shelf: archive.Folder(t.TempDir())}
+		away := c.relays[2]
+		away.stop()
+		c.handlers.Delete(away.id)
+		require.NoError(t, away.disk.Put(b.Bid, b.Payload, noon))
+		require.NoError(t, c.relays[0].Doubt()) // it was the other holder
+		for _, r := range c.relays[:2] {
+			r.retain(t, shelf)
+		}
+		time.Sleep(repair.GoneAfter + 20*time.Second)
+		require.EqualValues(t, 50, c.relays[1].disk.KeepsFrom())
+
+		c.restart(away, away.files)
+		c.relays[2].retain(t, shelf)
+		c.settle()
+		c.blocks = append(c.blocks, b)
+		c.requireTwoCopies()
+	})
+}

@@ -61,9 +61,11 @@ func (r *Repairer) archived(before auction.Slot) auction.Slot {
 	if r.config.Level() < level.Mended {
 		return r.guessArchived(max(end, 1) - 1)
 	}
-	r.reowning.Do(r.config.Store.Reown) // a guess, or a start on a full disk, may have gone too far
 	r.step(func(m *repair.Machine, now time.Duration) {
-		r.noteLosses(m)
+		if r.noteLosses(m); m.TakeBack() {
+			r.config.Store.Reown() // a guess, or a start on a full disk, may also have gone too far
+			r.noteLosses(m)
+		}
 		end = m.Cleared(now, end)
 	})
 	return max(end, 1) - 1

@@ -69,8 +69,7 @@ type Repairer struct {
 	recording sync.Mutex
 	mark      uint64
 
-	// These are Expire's. Audits last left it nothing to wait for at keptUpAt.
-	reowning sync.Once
+	// keptUpAt is when audits last left Expire nothing to wait for.
 	keptUpAt time.Time
 
 	mu       sync.Mutex

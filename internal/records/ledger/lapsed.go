@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -49,10 +48,8 @@ func (l *Ledger) learnLapsed(ctx context.Context) (all, most bool) {
 func (l *Ledger) noteLapsed(members *roster.Roster, said map[roster.RelayID]holding) auction.Slot {
 	var below auction.Slot
 	for _, h := range said {
-		// New disks would keep anything, but have only what an old one had kept.
 		keeps := func(id roster.RelayID) bool { return said[id].Expiry.Below < h.Expiry.Below }
-		hasKept := func(id roster.RelayID) bool { return keeps(id) && !said[id].Lost }
-		if below = max(below, h.Expiry.Lapsed); !members.IsQuorum(keeps) || !slices.ContainsFunc(members.AllVoters(), hasKept) {
+		if below = max(below, h.Expiry.Lapsed); !members.IsQuorum(keeps) {
 			below = max(below, h.Expiry.Below)
 		}
 	}

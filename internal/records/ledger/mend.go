@@ -27,6 +27,7 @@ const (
 var (
 	errNoTenure   = errors.New("this voter's bids have yet to be repaired")
 	errUnrepaired = errors.New("another voter has yet to say what it has")
+	errSafeAgain  = errors.New("other voters now vouch for the list")
 	errNoRoom     = errors.New("the disk is too full")
 )
 
@@ -109,6 +110,8 @@ func (l *Ledger) findFrail(ctx context.Context, past tenure, own tenures) (frail
 	for _, part := range heard.split(past) {
 		if !heard.claims(part.First, past.Voters)(l.config.Self) && heard.isFrail(part.First) {
 			frail = joined(frail, part)
+		} else if errors.Is(heard.without(l.config.Group.Gone()).judge(part.First, heard.rosters()), errIncomplete) {
+			err = errUnrepaired
 		}
 	}
 	for _, h := range heard.heard {
@@ -116,7 +119,7 @@ func (l *Ledger) findFrail(ctx context.Context, past tenure, own tenures) (frail
 			return frail, errUnrepaired
 		}
 	}
-	return frail, nil
+	return frail, err
 }
 
 // fetchLists works down from a tenure's last slot, and claims each once it has all of its rows.
@@ -138,7 +141,9 @@ func (l *Ledger) fetchLists(ctx context.Context, left tenure, own tenures) error
 				return err
 			}
 		}
-		if err := l.keepLists(rows, done, own); err != nil {
+		if !heard.isFrail(q.Newest) {
+			return errSafeAgain
+		} else if err := l.keepLists(rows, done, own); err != nil {
 			return err
 		}
 		left.End = done.First
@@ -194,14 +199,14 @@ func (c *coverage) split(whole tenure) (parts []tenure) {
 	return parts
 }
 
-// isFrail reports whether a slot's list is whole, but would not be if some region's voters were wiped.
+// isFrail reports whether a slot's list is whole, but would not be if some region's voters were wiped. A silent one may have been.
 func (c *coverage) isFrail(slot auction.Slot) bool {
 	if c.judge(slot, c.rosters()) != nil {
 		return false
 	}
 	for _, members := range c.rosters() {
 		for region := range members.Regions() {
-			if errors.Is(c.without(members.Voters(region)).judge(slot, c.rosters()), errExpired) {
+			if c.without(members.Voters(region)).judge(slot, c.rosters()) != nil {
 				return true
 			}
 		}

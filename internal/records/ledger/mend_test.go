@@ -59,3 +59,28 @@ func TestMendingIsPendingWhileAnotherVoterCannotVouchYet(t *testing.T) {
 	require.Error(t, n.relays[0].mend(t.Context()))
 	require.Positive(t, n.relays[0].Pending())
 }
+
+func TestMendingDoesNotCountOnASilentDisk(t *testing.T) {
+	var voters []roster.Member
+	for id := range 5 {
+		voters = append(voters, roster.Member{ID: roster.RelayID(id), Region: roster.Region(id), Voter: true})
+	}
+	members, err := roster.New(voters)
+	require.NoError(t, err)
+	blank, kept := holding{Expiry: expiry{Below: 100}}, holding{Expiry: expiry{Below: 100, Tenures: []tenure{{0, 100, voters}}}}
+	c := &coverage{newest: members, heard: map[roster.RelayID]holding{0: blank, 1: kept, 2: kept, 3: kept}}
+	require.True(t, c.isFrail(50))
+	c.note(4, kept)
+	require.False(t, c.isFrail(50))
+}
+
+func TestAListThatNeedsASilentVoterIsPendingUntilThatIsGone(t *testing.T) {
+	n := newAging(t, 500)
+	n.reach(1051)
+	n.wipeInTurn(0)
+	n.reach(1061)
+	n.links.SetDown(true, 2)
+	require.Error(t, n.relays[0].mend(t.Context()))
+	n.relays[0].config.Group.Waive([]roster.RelayID{2})
+	require.NoError(t, n.relays[0].mend(t.Context()))
+}

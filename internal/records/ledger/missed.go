@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -52,7 +53,17 @@ func (l *Ledger) learnMissed(ctx context.Context, heard *deletions) {
 		*heard = deletions{filled, map[roster.RelayID]holding{l.config.Self: {Lost: l.isJustFilled()}}}
 	}
 	all := l.askDeletions(ctx, view.Roster.AllVoters(), view.Serial, heard.said)
-	disk.RaiseBookmark(store.Missed, min(l.noteLapsed(view.Roster, heard.said), filled))
+	missed := l.noteLapsed(view.Roster, heard.said)
+	for _, h := range heard.said {
+		// New disks would keep anything, but have only what an old one had kept.
+		hasKept := func(id roster.RelayID) bool {
+			return heard.said[id].Expiry.Below < h.Expiry.Below && !heard.said[id].Lost
+		}
+		if !slices.ContainsFunc(view.Roster.AllVoters(), hasKept) {
+			missed = max(missed, h.Expiry.Below)
+		}
+	}
+	disk.RaiseBookmark(store.Missed, min(missed, filled))
 	if all {
 		disk.SetBookmark(store.MissedAt, uint64(filled)+1)
 	}

@@ -100,3 +100,20 @@ func TestARelayThatWasAwayFindsOutWhatHasLapsed(t *testing.T) {
 	_, err := n.relays[2].HasLapsed(t.Context(), 951)
 	requireRefusal(t, err, auction.Unavailable)
 }
+
+func TestOneVotersRetentionHasNotLapsedWhileTheOthersAreChecked(t *testing.T) {
+	n := newNetwork(t)
+	n.bid(950, 0, 10, 0, 1)
+	require.NoError(t, n.relays[2].config.Store.DeleteBefore(951))
+	for _, checking := range []bool{true, false} {
+		n.refilling[0].Store(checking)
+		n.refilling[1].Store(checking)
+		n.relays[2].learnLapsed(t.Context())
+	}
+	for _, r := range n.relays {
+		r.learnMissed(t.Context(), new(deletions))
+		require.NoError(t, r.config.Store.SetWholeFrom(1060))
+		r.learnMissed(t.Context(), new(deletions))
+	}
+	require.Equal(t, []int64{10}, n.find(Received, inSlot(950)))
+}

@@ -100,6 +100,9 @@ func (g *Group) SetRecovering(on bool) { g.learn(func(f *standing.Facts) { f.Rec
 // Waive takes an operator's word that some voters are gone, and hold nothing that the rest have lost.
 func (g *Group) Waive(gone []roster.RelayID) { g.learn(func(f *standing.Facts) { f.Gone = gone }) }
 
+// Gone returns those voters.
+func (g *Group) Gone() []roster.RelayID { return g.facts().Gone }
+
 // Pending counts the tables that have not been compared with enough voters since
 // the relay started, a table was damaged or the voters changed.
 func (g *Group) Pending() int {
