@@ -72,3 +72,14 @@ A ration that went by bytes alone did little, since several bids were granted be
 With full cores, a large bid whose holder is silent, but not yet taken for dead, is sent again up to 2 s later. A voter that took 1.5 s over a blob takes none ahead for 30 s.
 
 The rest and the ration have since become [one measured window](../measured-window.md), whose tests are in `admission/gauge_test.go`.
+
+## Rivals that came just before
+
+A relay counted as behind only once a check had taken 400 ms. By then every rival's blobs were in hand, and the line could not put the best first.
+It is now behind as soon as more listed builders' bids have new blobs in hand than it has cores. In `TestTheBestBidsBlobsAreCheckedInTimeThoughRivalsCameJustBefore` the best bid took 5.47 s, and now takes under 1.2.
+
+`private-blobs` on five relays and two cores had a p99 of 5.2 and 4.6 s, against 5.5 and 5.4. One of the new runs refused 0.6% of headers and broke P5's rule of speed. All four were void, as the load ran seconds late, so they show little.
+
+**Cost.** A relay with few cores more often sends a bid on only once it has all of it.
+
+**Still open.** Checks that are in hand are never put off: `TestTheBestBidsBlobsOvertakeThoseInHand`.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -25,7 +26,10 @@ const (
 type backlog struct {
 	mu sync.Mutex
 	// inHand has the blobs that are being checked.
-	inHand       map[auction.Hash]*blobInHand
+	inHand map[auction.Hash]*blobInHand
+	// bids counts those that each of listed builders' bids has brought. More such bids than cores would bury the next best one.
+	bids         map[*ticket]int
+	cores        int
 	line         []*ticket
 	swampedUntil time.Time
 }
@@ -43,7 +47,7 @@ type ticket struct {
 }
 
 func newBacklog() *backlog {
-	return &backlog{inHand: map[auction.Hash]*blobInHand{}}
+	return &backlog{inHand: map[auction.Hash]*blobInHand{}, bids: map[*ticket]int{}, cores: cores.Count()}
 }
 
 // behind reports whether new blobs would have to wait.
@@ -59,17 +63,25 @@ func (b *backlog) late() bool {
 			return true
 		}
 	}
-	return false
+	return len(b.bids) > b.cores
 }
 
 // take notes checks that start whatever the backlog.
-func (b *backlog) take(blobs ...auction.Hash) (done func()) {
+func (b *backlog) take(blobs ...auction.Hash) (done func()) { return b.takeFor(&ticket{}, blobs...) }
+
+// takeFor is take for a bid that entered at this relay.
+func (b *backlog) takeFor(t *ticket, blobs ...auction.Hash) (done func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.hold(blobs)
+	return b.hold(t, blobs)
 }
 
-func (b *backlog) hold(blobs []auction.Hash) (done func()) {
+func (b *backlog) hold(t *ticket, blobs []auction.Hash) (done func()) {
+	// A bid that only shares others' blobs adds no work.
+	counts := t.listed && slices.ContainsFunc(blobs, func(name auction.Hash) bool { return b.inHand[name] == nil })
+	if counts {
+		b.bids[t]++
+	}
 	for _, name := range blobs {
 		if b.inHand[name] == nil {
 			b.inHand[name] = &blobInHand{since: time.Now()}
@@ -79,6 +91,11 @@ func (b *backlog) hold(blobs []auction.Hash) (done func()) {
 	return func() {
 		b.mu.Lock()
 		defer b.mu.Unlock()
+		if counts {
+			if b.bids[t]--; b.bids[t] == 0 {
+				delete(b.bids, t)
+			}
+		}
 		for _, name := range blobs {
 			blob := b.inHand[name]
 			if blob.users--; blob.users > 0 {
@@ -118,7 +135,7 @@ func (b *backlog) enter(t *ticket, blobs []auction.Hash, isNew func(auction.Hash
 	defer b.mu.Unlock()
 	adds := slices.ContainsFunc(blobs, func(name auction.Hash) bool { return b.inHand[name] == nil && isNew(name) })
 	if !adds || !b.late() && (len(b.line) == 0 || len(b.inHand) == 0 && !slices.ContainsFunc(b.line, t.yieldsTo)) {
-		return b.hold(blobs)
+		return b.hold(t, blobs)
 	}
 	if !slices.Contains(b.line, t) {
 		b.line = append(b.line, t)

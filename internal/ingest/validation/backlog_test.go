@@ -85,16 +85,15 @@ func TestARelayThatIsBehindChecksTheBestBidsBlobsFirstAndShedsTheRest(t *testing
 	})
 }
 
-// Fourteen builders bid 10 ms apart, each with 400 ms of proofs of its own, at a relay with one core.
-// All of them are in hand before the relay can know that it is behind, so the line does not put the best first.
-func TestTheBestBidsBlobsAreCheckedInTimeThoughRivalsCameJustBefore(t *testing.T) {
-	const builders, proofs, gap, inTime = 14, 400 * time.Millisecond, 10 * time.Millisecond, 1200 * time.Millisecond
+// bestAfterRivals has fourteen builders bid 10 ms apart, each with proofs of its own, at a relay with one core.
+func bestAfterRivals(t *testing.T, proofs time.Duration) (breach error) {
+	const builders, gap, inTime = 14, 10 * time.Millisecond, 1200 * time.Millisecond
 	var rising []ethtest.Submission
 	for n := range uint64(builders) {
 		rising = append(rising, ownBlob(1+n, 1+n))
 	}
-	var breach error
 	slowWorld(t, proofs, func(t *testing.T, w *world, _ *atomic.Int32) {
+		w.Blobs.backlog.cores = 1
 		core, verify := make(chan struct{}, 1), w.Validator.VerifyBlob
 		w.Validator.VerifyBlob = func(ctx context.Context, fork eth.Fork, builder auction.PublicKey, blob submission.BlobPiece) error {
 			core <- struct{}{}
@@ -111,7 +110,16 @@ func TestTheBestBidsBlobsAreCheckedInTimeThoughRivalsCameJustBefore(t *testing.T
 		}
 		rivals.Wait()
 	})
-	knownbug.Expect(t, "S7", breach)
+	return breach
+}
+
+func TestTheBestBidsBlobsAreCheckedInTimeThoughRivalsCameJustBefore(t *testing.T) {
+	require.NoError(t, bestAfterRivals(t, 400*time.Millisecond))
+}
+
+// Checks that have been taken in hand are never put off, so the best bid waits for two rivals' as well as its own.
+func TestTheBestBidsBlobsOvertakeThoseInHand(t *testing.T) {
+	knownbug.Expect(t, "S7", bestAfterRivals(t, 800*time.Millisecond))
 }
 
 func TestAListedBuildersBlobsGoBeforeThoseOfAStrangersHigherBid(t *testing.T) {

@@ -25,6 +25,7 @@ const (
 type cutThrough struct {
 	*Pipeline
 	job      Job
+	ticket   ticket
 	slot     auction.Slot
 	blobSize int
 	// blobsLeft keeps a payload of nothing but blobs from costing more checks than a valid one could.
@@ -47,6 +48,7 @@ func (p *Pipeline) newCutThrough(job Job, fork eth.Fork, listed bool) *cutThroug
 		job.Holders = nil // the bid may bring blobs that this relay has no time for
 	}
 	c := &cutThrough{Pipeline: p, job: job, slot: slot, blobSize: fork.BlobPieceSize(), blobsLeft: p.Network.MaxBlobs(slot), seen: map[auction.Hash]bool{}}
+	c.ticket = ticket{listed, slot, job.Offer.Trace.Rank()}
 	if listed && !job.Offer.MakesDeltas && fork >= eth.Gloas {
 		c.coder = p.coders.take(coderOwner{job.Offer.Trace.Builder, job.Offer.Sender, slot})
 	}
@@ -107,7 +109,7 @@ func (c *cutThrough) note(piece payload.Piece) {
 	builder := c.job.Offer.Trace.Builder
 	bytes, check, done := c.Blobs.start(c.slot, builder, piece, c.job.Holders)
 	c.blobsLeft, c.unreported = c.blobsLeft-1, c.unreported+bytes
-	checked := c.Blobs.backlog.take(piece.Alias())
+	checked := c.Blobs.backlog.takeFor(&c.ticket, piece.Alias())
 	c.checks.Go(func() {
 		defer done()
 		defer checked()
