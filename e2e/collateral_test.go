@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
@@ -141,6 +142,9 @@ func TestABidThatFailsOnCollateralIsWithdrawnAndEndsThePrivilege(t *testing.T) {
 		require.Eventually(t, func() bool {
 			return slices.ContainsFunc(n.account(t, tokyo).Failures, func(f status.Failure) bool { return f.BlockHash == header.BlockHash().String() && f.SignedTrace != "" })
 		}, 20*time.Second, 50*time.Millisecond)
+		found, err := builder.Dialer{}.Verdicts(t.Context(), n.Relays()[euWest].URL, firstBuilder, parent.Attributes.Slot, header.BlockHash())
+		require.NoError(t, err)
+		require.False(t, found.Bids[0].Ranked && found.Bids[0].BestAt == 0, "it was served, so it has led")
 		return n.timedAsVisible(t, parent.Attributes.Slot, header.BlockHash())
 	}
 	n.pledge(t, chain.InvalidExtraData, failsAndIsGone)

@@ -98,8 +98,8 @@ func (r *Relay) perform(effect host.Effect) {
 		r.timeVisible(e.Bid)
 		r.ingest.TopChanged(e.Bid)
 		r.slots.Leading(e.Bid)
+		r.verdicts.Leading(e.Bid)
 		if !e.Bid.Pledged { // it beats nothing for good
-			r.verdicts.Leading(e.Bid)
 			r.simulations.Leading(e.Bid)
 		}
 	case headers.Vacant:

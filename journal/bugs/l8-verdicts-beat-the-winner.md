@@ -11,3 +11,5 @@
 **Cost.** Falls count towards the 1,024 leaders that are kept for a slot.
 
 **Test.** `TestABidThatWasGoneBeatsNobody` fails without the fix.
+
+**Second fix.** A tester (a model) showed the same with collateral, since a pledged bid was not recorded as a leader. It now is, as in `top_bid` (`TestABidThatFailsOnCollateralIsWithdrawnAndEndsThePrivilege`). So `beaten_by` may name a bid that later failed.

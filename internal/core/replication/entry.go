@@ -6,7 +6,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
-	"github.com/tollgate-relay/tollgate/internal/core/lanes"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -192,7 +191,8 @@ func (r *Replicator) tickReplications() {
 }
 
 func (r *Replicator) supervise(x *replication) (finished bool) {
-	beaten, durable := x.auction.Passes(x.Bid), r.durable(x)
+	// A replaced bid goes on until it is saved. Only its receipts may have been lost, so it cannot be called unstored.
+	beaten, durable := x.auction.Outbids(&x.Bid.Rank) || x.saved && x.auction.Passes(x.Bid), r.durable(x)
 	if !durable && r.Now-x.started > overtakenLimit {
 		r.remiss, x.awaited = r.remiss|x.awaited&^x.facts.durable, 0
 	}
@@ -215,11 +215,7 @@ func (r *Replicator) supervise(x *replication) (finished bool) {
 		return false
 	case beaten && !durable:
 		// More copies of a loser would only add to whatever is slowing things down.
-		if x.auction.Outbids(&x.Bid.Rank) {
-			r.Refuse(x.request, Outbid)
-		} else {
-			r.Refuse(x.request, lanes.Replaced)
-		}
+		r.Refuse(x.request, Outbid)
 		return true
 	case r.Now-x.started > usualLimit && r.Now-x.started > r.limit():
 		r.Refuse(x.request, notSaved)
