@@ -7,3 +7,6 @@
 **Fix.** Status names a direction once the detour has lasted 8 s, as [the map does](cut-direction.md). The badge warns while the page lists a faulty link.
 
 **Tests.** `TestACutGetsItsDirectionOnlyOnceTheDetourHasLasted` and `TestThePageShowsWhatWasSoldAndWarnsOfACutTowardsItsRelay`.
+
+**After a restart.** Another tester (a model) restarted the sender during a one-way cut. No handshake could finish, so nothing passed either way, and the receiver named the direction whose wire was sound.
+Neither end can tell that from a cut of both ways, since a relay answers no packet that it cannot read. Status now says that the way back may be at fault.

@@ -20,4 +20,5 @@ func TestACutGetsItsDirectionOnlyOnceTheDetourHasLasted(t *testing.T) {
 	require.NotContains(t, problemsAt(5, false), "link_cut")
 	require.Contains(t, problemsAt(9, true), "not known yet")
 	require.Contains(t, problemsAt(17, true), "packets from tokyo do not arrive in us")
+	require.Contains(t, problemsAt(18, true), "only the way back may be at fault", "a link with no keys carries nothing either way")
 }

@@ -248,7 +248,8 @@ func (f facts) linkCut(found report) {
 		switch {
 		case !r.Detoured || r.unreachable():
 		case r.CutOutward:
-			found(r.Name, nil, "packets from %s do not arrive in %s, so its messages take a longer way", f.Region, r.Name)
+			found(r.Name, nil, "packets from %s do not arrive in %s, so its messages take a longer way "+
+				"(if either has restarted or an hour has passed since the cut, only the way back may be at fault)", f.Region, r.Name)
 		default:
 			found(r.Name+" either way", nil, "messages between %s and %s take a longer way, and it is not known yet which way is cut", f.Region, r.Name)
 		}
