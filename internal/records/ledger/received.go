@@ -130,7 +130,9 @@ func (l *Ledger) addRows(refs []auction.Ref) error {
 		case err == nil:
 			rows = append(rows, row)
 		case errors.Is(err, store.ErrNotFound):
-			gone = append(gone, ref.Slot)
+			if !l.hasRow(ref) {
+				gone = append(gone, ref.Slot)
+			}
 		default:
 			return err
 		}
@@ -144,6 +146,11 @@ func (l *Ledger) addRows(refs []auction.Ref) error {
 		return kv.ErrUnwritable // what room is left is for the relay's votes
 	}
 	return l.table.change(Received, addRow, rows)
+}
+
+func (l *Ledger) hasRow(ref auction.Ref) bool {
+	rows, _ := l.table.find(Query{Kind: Received, Oldest: ref.Slot, Newest: ref.Slot, BlockHash: &ref.BlockHash, Limit: maxScan}) // or it counts as lacking one
+	return slices.ContainsFunc(rows, func(row Row) bool { return row.ID == ref.ID })
 }
 
 func (l *Ledger) rowFromStore(ref auction.Ref) (Row, error) {

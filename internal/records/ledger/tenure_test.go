@@ -252,3 +252,15 @@ func TestATenureCoversItsRostersLastSlots(t *testing.T) {
 	n.reach(1200)
 	require.Equal(t, []int64{10}, n.find(Received, inSlot(closedSlot+2)))
 }
+
+// A crash can mark a bid as unlisted again, and a start on a full disk then delete it.
+func TestABidThatHasItsRowEndsNoTenureByGoing(t *testing.T) {
+	n := newAging(t, 500)
+	bid := n.bid(950, 0, 40, 0, 1)
+	n.loseBids(0, 1)
+	for _, r := range n.relays[:2] {
+		require.NoError(t, r.addRows([]auction.Ref{bid.Ref()}))
+	}
+	n.reach(1061)
+	require.Equal(t, []int64{40, 30, 20, 10}, n.find(Received, inSlot(950)))
+}
