@@ -507,3 +507,5 @@ P7's text is eb72a14f's again, as a bid in doubt is [passed over and not cut](bu
 After 002420a4's wait the script polls again, so that requests are in flight as the quorum breaks. Only those may be refused.
 
 Three more are restored as the table says: the hold for a clock that is ahead, dd1a538b, and be7cf49e with d686723c. Two runs of `faults-short` that shared four cores had 3 and 4 settled rounds to judge.
+
+A copy of `grandine-forgotten` gives the third relay the shared node beside its mute one. It passes, and fails on a build that trusts a node whose version is unknown.

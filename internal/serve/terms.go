@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -34,8 +35,10 @@ func (a *API) setTerms(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	// net/http notices a hang-up only past the body's end. A request that outlived its sender could undo a later one.
-	if _, err := io.Copy(io.Discard, http.MaxBytesReader(w, r.Body, maxAuthBytes)); err != nil {
+	if body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxAuthBytes)); err != nil {
 		return web.Invalid("body", err)
+	} else if bytes.ContainsAny(body, ":=") {
+		return auction.Refuse(auction.Malformed, "no terms were set, as the body has fields: give terms in the query or in %s", preferencesHeader)
 	}
 	request.Validators = []auction.PublicKey{validator}
 	return a.backend.SetTerms(r.Context(), request)

@@ -2,6 +2,7 @@ package serve_test
 
 import (
 	"context"
+	"net/http"
 	"testing"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/serve"
 	"github.com/tollgate-relay/tollgate/internal/web/webtest"
 )
@@ -35,4 +39,12 @@ func TestARequestForTermsEndsWithItsSenderThoughItHasABody(t *testing.T) {
 		require.NoError(t, conn.Close())
 		require.False(t, <-keeper.set)
 	})
+}
+
+func TestTermsThatWouldBeDroppedAreRefused(t *testing.T) {
+	relay := start(t, &fakeBackend{TermsKeeper: slowKeeper{set: make(chan bool, 1)}, register: func([]eth.Registration) error { return nil }})
+	path := builderapi.SetTermsPath + "/" + attributes.Proposer.String() + "?disable_optimistic=true&token=t"
+	relay.Post(t, path, nil, []byte(`{"trusted_builders":["a"]}`)).RequireRefusal(t, http.StatusBadRequest, auction.Malformed)
+	registration := ethtest.Registration(network, 0, network.GenesisTime).SSZ()
+	relay.Post(t, "/eth/v1/builder/validators?token=t?trusted_builders=a", webtest.SendSSZ, registration).RequireRefusal(t, http.StatusBadRequest, auction.Malformed)
 }

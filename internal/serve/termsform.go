@@ -61,6 +61,9 @@ func termsIn(header http.Header, rawQuery string) (request TermsRequest, asked b
 		return request, true, web.Invalid("query", err)
 	}
 	token := cmp.Or(query.Get("token"), header.Get("X-Api-Key"))
+	if strings.Contains(token, "?") {
+		return request, true, web.Invalid("token", errors.New("no terms were set, as it has a ?: join parameters with &"))
+	}
 	for name := range query {
 		if token != "" && !slices.Contains(termsParameters, name) {
 			return request, true, unknownTerm("query", name)

@@ -10,3 +10,5 @@ Guessing by likeness to a term was not chosen, as `builders=` is as wrong and lo
 **Test.** `TestAMisspeltTermIsRefusedByName`.
 
 **Cost.** A sidecar with a token and a parameter of its own gets 400 until that is taken out.
+
+Another tester (a model) found terms dropped with 200 in two more places: the body of a `POST` of terms, and a query whose token is followed by a second `?`. Both are refused now. See `TestTermsThatWouldBeDroppedAreRefused`.

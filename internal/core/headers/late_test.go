@@ -2,9 +2,11 @@ package headers
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
 
@@ -24,4 +26,18 @@ func TestARequestThatComesEarlyGetsNoOtherWinner(t *testing.T) {
 	require.Empty(t, r.answers())
 	high := r.store(2, start+140*ms)
 	require.Equal(t, []host.Answer{{Request: 1, Bid: high}}, r.at(start+160*ms).hear(start+160*ms).answers())
+}
+
+// A far peer's words can prove a date that is older than the relay's own memory.
+func TestAnOldDateGetsNothingBelowAStoredBid(t *testing.T) {
+	r := newRelay().at(start).refresh()
+	low := r.store(1, 0)
+	r.gossip.Merge(&auction.Bid{ID: auction.Hash{2}, Key: key, Rank: auction.Rank{Value: auction.Wei(2)}, Sequence: 1}, start+10*ms, nil)
+	a := r.hear(start + ms).Snapshot().auctions[0]
+	for age, want := range map[time.Duration]*auction.Refusal{250 * ms: nil, 420 * ms: passed} {
+		v := view{key: key, register: &a.register, lanes: a.lanes, words: r.gossip.Visibility.Words(), now: start + age, networkTime: start + age}
+		bid, refusal := v.winner(start)
+		require.Equal(t, low, bid)
+		require.Equal(t, want, refusal)
+	}
 }

@@ -61,6 +61,9 @@ func (v view) winner(date time.Duration) (*auction.Bid, *auction.Refusal) {
 	if !v.isFresh(bid) {
 		return bid, passed
 	}
+	if date < visibility.Horizon(v.networkTime-v.waited) && v.lanes.Outdate(v.key, bid, v.now-v.waited) {
+		return bid, passed
+	}
 	if bid.Replaceable() && !v.stands(bid, date) {
 		return nil, withdrawn
 	}

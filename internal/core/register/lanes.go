@@ -77,6 +77,15 @@ func (ls Lanes) Replaced(bid *auction.Bid, now time.Duration) bool {
 	return slices.ContainsFunc(ls.Of(bid.Rank.Builder).tops, func(s Step) bool { return s.Bid.CompareInLane(bid) > 0 && s.Deadline <= now })
 }
 
+// Outdate reports whether a builder's latest bid in an auction has passed, beats the given one and is past its deadline.
+func (ls Lanes) Outdate(key auction.Key, bid *auction.Bid, now time.Duration) bool {
+	return slices.ContainsFunc(ls, func(lane *Register) bool {
+		top := lane.steps[len(lane.steps)-1]
+		stands := top.Bid.Key == key && !top.Bid.IsCut() && !top.Bid.Pledged && top.Lowered == nil && !top.PassedOver
+		return stands && top.Deadline <= now && (bid == nil || top.Bid.Rank.Beats(&bid.Rank))
+	})
+}
+
 // LaneName stands for a lane's top step in a pull. Keys and IDs are folded, as every pull has one for each lane.
 type LaneName struct {
 	Builder, ID [8]byte

@@ -100,6 +100,8 @@ type entry struct {
 	crowding time.Duration
 	// suspect is set if another of its builder's has failed while it waited.
 	suspect, hung bool
+	// followed is set if it is replaceable, and its builder has since sent another such.
+	followed bool
 }
 
 // bar is a valid bid that may yet be stored.
@@ -178,6 +180,7 @@ func (l *Line) join(t Ticket) *entry {
 		sameSender := other.Network == e.Network
 		if e.Lane == Believed {
 			sameSender = other.Rank.Builder == e.Rank.Builder
+			other.followed = other.followed || sameSender && e.follows(other)
 		}
 		if other.Lane == e.Lane && sameSender && other.Question != e.Question && !other.Verdict.Passed {
 			other.company++
@@ -195,6 +198,10 @@ func (l *Line) join(t Ticket) *entry {
 		l.end(last, Verdict{})
 	}
 	return e
+}
+
+func (e *entry) follows(other *entry) bool {
+	return e.Replaceable && other.Replaceable && e.Key == other.Key && e.Question != other.Question
 }
 
 func (l *Line) find(id uint64) *entry {

@@ -66,8 +66,9 @@ func (l *Line) hasWaitedAlone(e *entry) bool {
 func (e *entry) hasPlace() bool { return e.Stage == Running && !e.hung }
 
 // passedOver reports whether a believed bid has waited so long that a better one should have been valid by now, or that it may soon be refused.
+// One that has been followed earns nothing by waiting, or a busy simulator would pass only bids that are gone.
 func (l *Line) passedOver(e *entry) bool {
-	return e.Lane == Believed && l.now-e.cameAt > min(max(lonePatience, overdue*l.capacity.usual), WaitLimit/2)
+	return e.Lane == Believed && !e.followed && l.now-e.cameAt > min(max(lonePatience, overdue*l.capacity.usual), WaitLimit/2)
 }
 
 // overtakes reports whether a ticket goes before an earlier one of its lane.

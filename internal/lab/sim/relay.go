@@ -296,9 +296,6 @@ func (p *process) perform(effect host.Effect) {
 		if e.Bid.Pledged {
 			p.world.replacements.steps[e.Bid.StepID()] = p.world.ledger.find(e.Bid)
 		}
-		if p.Voter && !e.Bid.Pledged && e.Bid.Replaceable() {
-			p.world.simulators[p.Region].line.Valid(p.world.now, e.Bid.Key, e.Bid.Rank)
-		}
 		p.learnBlobs(p.world.ledger.find(e.Bid))
 	case replication.InFlight:
 		if p.Voter && !e.Bid.Pledged {

@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
@@ -123,5 +126,24 @@ func TestAVoterThatHasMissedAReinstatementCutsNothing(t *testing.T) {
 		behind.book.Merge(behind.book.Reinstate(builderKey(1))...)
 		s.runFor(2 * staleLimit)
 		s.serves(s.relays[0], b)
+	})
+}
+
+func TestNoDateIsRefusedAsAPledgeFails(t *testing.T) {
+	tellOfCollateral(t, func(s story) {
+		key := s.open(1)
+		s.save(key, 50, euWest)
+		b := s.newBid(key, 100, secured)
+		b.flaw, s.simulation = reverts, 600*ms
+		s.offer(b, s.follower(usEast))
+		var breach error
+		for end := s.now + time.Second; s.now < end; s.runFor(10 * ms) {
+			s.askHeader(s.follower(usEast), key, new(s.now), func(a host.Answer) {
+				if a.Bid != nil && b.entry.process.grounds(*a.Bid).WhyNotSell(a.Bid) != nil {
+					breach = errors.New("the date's winner has failed, and its cut does not count yet")
+				}
+			})
+		}
+		knownbug.Expect(t, "M23", breach)
 	})
 }
