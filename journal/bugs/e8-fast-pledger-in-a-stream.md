@@ -13,6 +13,9 @@ The tester's streams now send 100, and then each bid from 54 to 74. The other se
 
 **Failed attempt.** With the second lanes alone, the simulator still dipped. A bid that is lowered, or whose replacement takes 800 ms, is cut before the next has passed. So [the rule for the bid that a stream holds](n-stream-dips.md) stays, and now covers falls of up to 2%.
 
+**A busy simulator.** Once the simulated queue was as the real one, a stream stopped at the tenth of 20 bids. Bids that had waited long went first, and each was cut before it passed.
+A replaceable bid now earns no place by waiting once its builder has sent another.
+
 **Tests.** `TestAStreamShowsABuilderThatRaisesFasterThanItIsSimulated`, `TestStreamsFollowABuilderThatReplacesFasterThanItIsSimulated` and `TestAStreamDropsAReplacedBidThoughAPledgeHidesItsReplacement`.
 
 **Cost.** A pull names a lane twice while its top is pledged. A replacement that is dropped unread is answered when a later one passes, as without collateral. At level 6 the fault stays, since v0.6.0 votes on a pledge alone.

@@ -169,7 +169,7 @@ func TestALateBlockDoesNotSpendCollateralThatBacksTheNextSlot(t *testing.T) {
 		key := s.open(2)
 		s.settleOn(key, s.pledge(key, 100, hangs, s.follower(usWest)))
 		claim := &message.Claim{Slot: 1, Proposer: proposerOf(first.Key), Root: s.sign(first).Root, Pledges: []auction.Pledge{first.Pledge()}}
-		s.voters(euWest)[0].process.step(node.Received{From: first.entry.ID, Message: &message.Under{Roster: s.rosters.epochs[0].Fingerprint, Inner: claim}})
+		s.voters(euWest)[0].process.step(node.Received{From: first.entry.ID, Message: &message.Under{Roster: s.rosters.epochs[0].Fingerprint, Level: s.rosters.epochs[0].Level, Inner: claim}})
 		if s.counts["collateral: lien"] > 0 {
 			s.violate(Secured, "a voter took a lien on collateral that backs a later slot")
 		}
