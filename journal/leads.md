@@ -28,3 +28,4 @@ Two more come from a tester (a model) who read the code:
 
 - After a reorg that is undone, `bid_caps` gives the stake of the branch that was audited last. Bids are admitted by their own branch's.
 - A builder that is removed from the list cannot lower a replaceable bid that is stored. It is told so.
+- Nor can one whose lower bid gets `stake_refused`. If the stake resumes in that auction, the earlier bid is served. A tester showed this, on v0.6.0 too.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 )
 
@@ -135,21 +136,17 @@ func (r *Relay) SetPaymentCap(ctx context.Context, slot auction.Slot, proposer a
 // ClosePaymentCap implements serve.Backend.
 func (r *Relay) ClosePaymentCap(slot auction.Slot, proposer auction.PublicKey) {
 	duty, last := ingest.Duty{Slot: slot, Proposer: proposer}, r.capClosed.Load()
-	if last != nil && *last == duty || !r.Proposes(slot, proposer) {
+	if last != nil && *last == duty || r.level() < level.Mended || !r.Proposes(slot, proposer) {
 		return
 	}
 	closing := new(duty)
 	if _, sent := r.preferences.PaymentCap(slot, proposer); !r.capClosed.CompareAndSwap(last, closing) || sent {
 		return
 	}
-	usual := eth.NoCap
-	if r.treasury.Wallet(slot) != (eth.Address{}) {
-		usual = 0
-	}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), dutiesLimit)
 		defer cancel()
-		if r.preferences.ClosePaymentCap(ctx, slot, proposer, usual) != nil {
+		if r.preferences.ClosePaymentCap(ctx, slot, proposer) != nil {
 			r.capClosed.CompareAndSwap(closing, nil) // the next request tries again
 		}
 	}()

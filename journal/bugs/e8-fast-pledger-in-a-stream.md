@@ -16,6 +16,9 @@ The tester's streams now send 100, and then each bid from 54 to 74. The other se
 **A busy simulator.** Once the simulated queue was as the real one, a stream stopped at the tenth of 20 bids. Bids that had waited long went first, and each was cut before it passed.
 A replaceable bid now earns no place by waiting once its builder has sent another.
 
+**A regression.** A tester (a model) then saw streams send a lowered bid for 700 ms, since a pledge hid it from the rule that cuts such bids. That rule now reads both sets of lanes:
+see `TestAStreamDropsALoweredBidWhileTheLowerOneIsSimulated`. So after a fall of over 2%, a stream shows the runner-up until the lower bid has passed.
+
 **Tests.** `TestAStreamShowsABuilderThatRaisesFasterThanItIsSimulated`, `TestStreamsFollowABuilderThatReplacesFasterThanItIsSimulated` and `TestAStreamDropsAReplacedBidThoughAPledgeHidesItsReplacement`.
 
 **Cost.** A pull names a lane twice while its top is pledged. A replacement that is dropped unread is answered when a later one passes, as without collateral. At level 6 the fault stays, since v0.6.0 votes on a pledge alone.

@@ -5,6 +5,7 @@
 **Cause.** The builder spec has one signed auth for a slot's bid requests and its preferences, and it covers no cap. So the proposer's request and a replay are the same bytes.
 
 **Narrowed.** A proposer that sends no cap first shows its auth when it asks for its bid. A request or stream for the slot's own time, from 500 ms before its start, now settles that there is no cap. A later one gets `too_late`.
+That starts at level 7. A tester (a model) showed that v0.6.0 answers such a cap with 202.
 
 **What remains.** Whoever sees the request on its way can be ahead of it. So can anyone who sees a request that was made earlier in the auction.
 

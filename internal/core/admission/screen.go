@@ -34,16 +34,17 @@ var (
 
 // Offer takes in a builder's bid, of which nothing has been checked yet.
 func (a *Admission) Offer(offer Offer) {
-	if refusal := a.whyNotTake(&auction.Bid{Key: offer.Key, Rank: offer.Rank}); refusal != nil {
-		a.Refuse(offer.Request, refusal)
-		return
-	}
 	a.Counts.Offers++
 	if offer.Sequence != 0 {
 		if refusal := a.replace(&offer); refusal != nil {
 			a.Refuse(offer.Request, refusal)
 			return
 		}
+	}
+	// It replaces all the same, or a bid that is passed over could come back against its builder's will.
+	if refusal := a.whyNotTake(&auction.Bid{Key: offer.Key, Rank: offer.Rank}); refusal != nil {
+		a.Refuse(offer.Request, refusal)
+		return
 	}
 	a.take(offer, a.Now)
 }

@@ -71,7 +71,14 @@ func (k *Keeper) review() {
 
 // lowered announces the standing bids that have a lower replacement, and returns the least cut that ends those for which it has had its time.
 func (k *Keeper) lowered(l *lane) (sequence uint64) {
+	var bids []*auction.Bid
+	if streamed := k.window.Unpledged(l.key).Of(l.latest.Rank.Builder).Top(); streamed != nil && !streamed.IsCut() {
+		bids = append(bids, streamed)
+	}
 	for bid := range k.standing(l.key) {
+		bids = append(bids, bid)
+	}
+	for _, bid := range bids {
 		if bid.Rank.Builder != l.latest.Rank.Builder || bid.Sequence < max(sequence, l.cutAt) {
 			continue
 		}

@@ -84,3 +84,17 @@ func TestAStreamDropsAReplacedBidThoughAPledgeHidesItsReplacement(t *testing.T) 
 		require.Contains(t, s.stream(key, time.Second)[s.relays[0]], uint64(55))
 	})
 }
+
+func TestAStreamDropsALoweredBidWhileTheLowerOneIsSimulated(t *testing.T) {
+	tellOfThreeOn(t, shape{gloasFrom: 1}, func(s story) {
+		key, entry := s.open(1), s.relays[1]
+		s.offer(s.newBid(key, 5, 1), entry)
+		s.store(key, 100, secured, entry)
+		s.runFor(staleLimit)
+		lower := s.sequence(s.newBid(key, 10, secured))
+		s.simulation, lower.flaw = 200*ms, hangs
+		s.offer(lower, entry)
+		s.runFor(300 * ms)
+		require.Equal(t, []uint64{5}, s.stream(key, 100*ms)[entry])
+	})
+}

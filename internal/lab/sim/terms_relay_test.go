@@ -66,6 +66,9 @@ func (w *termsWorld) cross(ctx context.Context, from, to roster.RelayID) error {
 	w.mu.Lock()
 	delay := w.links.upTo(pick(w.links, 20*ms, 90*ms, 90*ms, 400*ms))
 	lost := w.links.chance(w.loss) || time.Now().Before(w.relays[from].cutUntil) || time.Now().Before(w.relays[to].cutUntil)
+	if !w.stormy {
+		delay = 0
+	}
 	w.mu.Unlock()
 	if !wait.For(ctx, delay) || lost {
 		return errors.New("lost")

@@ -34,6 +34,7 @@ type termsWorld struct {
 	mu                   sync.Mutex
 	relays               []*termsRelay
 	links                dice
+	stormy               bool
 	loss                 float64
 	terms, tokens, lists edits
 	// signed has the kind of the terms that were confirmed under each timestamp.
@@ -56,6 +57,7 @@ func TestTermsAreKeptAmidFaults(t *testing.T) {
 			judged += len(w.readings)
 		})
 	}
+	t.Logf("bids were taken in %d slots", judged)
 	require.Greater(t, judged, int(*termsSeeds)*termsSlots/2, "a run that took no bids would pass too")
 }
 
@@ -64,6 +66,7 @@ func newTermsWorld(t *testing.T, seed uint64) *termsWorld {
 		dice: newDice(seed), links: newDice(^seed), t: t, seed: seed, net: replicatedtest.New(t, replicatedtest.Members),
 		signed: map[uint64]int{}, readings: map[auction.Slot]reading{}, refused: map[auction.Slot][]int{},
 	}
+	w.net.Cross = w.cross
 	for _, m := range replicatedtest.Members {
 		w.relays = append(w.relays, w.start(m.ID, t.TempDir()))
 	}
@@ -74,7 +77,7 @@ func newTermsWorld(t *testing.T, seed uint64) *termsWorld {
 	first := w.relays[0]
 	require.True(t, w.grant(first, 0) && w.setList(first, 0) && w.setByToken(first, 0, 0, false))
 	w.net.Settle(t)
-	w.net.Cross = w.cross
+	w.locked(func() { w.stormy = true })
 	return w
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -145,5 +146,18 @@ func TestNoDateIsRefusedAsAPledgeFails(t *testing.T) {
 			})
 		}
 		knownbug.Expect(t, "M23", breach)
+	})
+}
+
+func TestASuspectsRefusedReplacementStillEndsItsEarlierBid(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		key, entry := s.open(1), s.follower(usEast)
+		floor, b := s.save(key, 50, euWest), s.store(key, 100, 2, entry)
+		suspect := doubts["its builder is suspect"]
+		suspect(entry, b, true)
+		_, code := s.replace(key, 10, 2, entry)
+		require.Equal(t, auction.BuilderNotAllowed, code)
+		suspect(entry, b, false)
+		s.settleOn(key, floor)
 	})
 }

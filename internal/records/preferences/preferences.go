@@ -88,9 +88,9 @@ func (t *Table) SetPaymentCap(ctx context.Context, slot auction.Slot, proposer a
 // noneSent is in place of the zeros of a cap that ClosePaymentCap stored.
 var noneSent = eth.Address{1}
 
-// ClosePaymentCap settles that a proposer has sent none, unless it has. v0.6.0 reads that as a cap of the amount given.
-func (t *Table) ClosePaymentCap(ctx context.Context, slot auction.Slot, proposer auction.PublicKey, usual eth.Gwei) error {
-	return t.offer(ctx, paymentCap, slot, newEntry(proposer, noneSent, uint64(usual)))
+// ClosePaymentCap settles that a proposer has sent none, unless it has. v0.6.0 would read that as a cap of zero.
+func (t *Table) ClosePaymentCap(ctx context.Context, slot auction.Slot, proposer auction.PublicKey) error {
+	return t.offer(ctx, paymentCap, slot, newEntry(proposer, noneSent, 0))
 }
 
 // PaymentCap returns the cap that a proposer has sent, if it has.

@@ -69,7 +69,7 @@ func TestClosingKeepsACapThatWasSentAndRefusesAnyOther(t *testing.T) {
 	_, tables := openAll(t)
 	require.NoError(t, tables[0].SetPaymentCap(t.Context(), 5, validator, 7))
 	for _, slot := range []auction.Slot{5, 6} {
-		require.NoError(t, tables[4].ClosePaymentCap(t.Context(), slot, validator, eth.NoCap))
+		require.NoError(t, tables[4].ClosePaymentCap(t.Context(), slot, validator))
 	}
 	require.NoError(t, tables[5].SetPaymentCap(t.Context(), 5, validator, 9))
 	requireCap(t, tables, 7)
