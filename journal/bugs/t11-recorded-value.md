@@ -88,3 +88,15 @@ A row's value can rise once, when a cut heals. A look-up's reply has one more fi
 
 **A fifth attempt** marked every bid. `TestTheRecordIsTheSignedValueThoughNothingMarksTheHigher` then had the signed value, but `TestTheRecordIsWhatARelayServedAfterItWasLastHeard` and `TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid` failed, and why was not traced.
 It also leaves the first way open, so it was not kept.
+
+**A sixth attempt** gave each block one value. An entry relay refused a value if it knew another, and a holder stored only the first that it was sent. Any two quorums of holders meet, so this adds no round trip.
+One block was then bid at two values from two regions, in 20 simulated runs:
+
+| Runs | Result |
+|---|---|
+| 10, with up to 400 ms between the bids | Only the first was saved, and no header was refused. But in 8 the second got `unavailable` from a healthy relay, which the simulator calls a violation |
+| 10, with a better bid and a crash of every relay between them | Both were saved. Holders had the first value only in memory |
+
+It was not kept. It would also refuse the raises that v0.6.0's manual allows.
+
+**Left to try.** The store could refuse the second value, which would outlast restarts, and a holder could tell the entry relay why. A wiped holder must then hold nothing until the slot is over. Gloas bids under a cap need the rule too.
