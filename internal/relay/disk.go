@@ -51,7 +51,8 @@ func (r *Relay) isOfAnotherFork(bid *auction.Bid) bool {
 
 func (r *Relay) lookUp(lookup delivery.Lookup) {
 	valid, staged, err := savedBids{r}.find(lookup.Slot, lookup.BlockHash)
-	if err != nil {
+	lookup.Partial = lookup.Partial || err != nil
+	if err != nil && len(valid) == 0 {
 		r.log.Warn("could not search the disk", "slot", lookup.Slot, "error", err)
 		return
 	}

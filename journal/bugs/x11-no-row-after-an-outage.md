@@ -10,6 +10,7 @@ The death alone did it if every node was Grandine, and such a network [now sells
 **Fix.** A voter keeps each sale that leaves the window with no row. Once its node works, it asks for the block three times, a slot apart. The chain alone would not do, as another relay may have sold the same block.
 
 Claims were only in memory, so the row was still lost if every machine lost power first. From level 7 each voter also writes a claimed sale to its `sales` folder, and takes back those with no row at its start.
+It looks for those over a thousand slots, since a tester found that three looks ended before the nodes had caught up.
 Nothing waits for that write, which has the time that the vote takes to return and the node to broadcast.
 
 **Tests.** `TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver` and `TestABlockIsRecordedThoughEveryMachineLosesPowerAsItIsPublished`. Running relays showed the second, on disks whose power was cut.

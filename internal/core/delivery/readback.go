@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 const (
@@ -103,7 +104,8 @@ func (d *Deliverer) choose(s *search, nth int) *auction.Bid {
 
 // chooseNth waits for every voter if it can, since a bid that is on few disks moves the others' places.
 func (d *Deliverer) chooseNth(s *search, nth int) *auction.Bid {
-	if nth <= len(s.bids) && (d.heardAll(s) || d.Due(s.question.Asked.At+choosePatience) && d.Roster.IsQuorum(s.replied)) {
+	whole := func(id roster.RelayID) bool { return s.sure(id) && !s.replies[id].Partial }
+	if nth <= len(s.bids) && (d.heardAll(s) || d.Due(s.question.Asked.At+choosePatience) && d.Roster.IsQuorum(whole)) {
 		return s.bids[nth-1]
 	}
 	return nil

@@ -21,3 +21,13 @@ func TestAHolderSendsAReadBackAfterBidsAndASignedBlocksPayloadBeforeThem(t *test
 		require.Equal(t, want, host.UrgencyOf(send.Message), "and so does a relay that forwards it")
 	}
 }
+
+func TestNoPlaceIsGivenByRepliesThatMayLackBids(t *testing.T) {
+	for _, partial := range []bool{false, true} {
+		b := newBench()
+		b.step(func() { b.ReadBack(1, key.Slot, bidOf(1).Rank.BlockHash, bidOf(1).Rank.Builder, 1) })
+		b.votersHold(message.Located{Sure: true, Partial: partial}, bidOf(1))
+		b.runFor(2 * choosePatience)
+		require.Equal(t, partial, len(sent[*message.Fetch](b)) == 0)
+	}
+}

@@ -12,6 +12,9 @@ import (
 // lastLooks is how often a working node is asked for a block whose slot has left the window.
 const lastLooks = 3
 
+// slowLooks follow those after a restart, since the nodes may be catching up too. Each waits twice as long as the last.
+const slowLooks = 10
+
 // unrecorded is a sale that left the window with no row. The nodes that would have shown its block may all have been down.
 type unrecorded struct {
 	message.Sale
@@ -45,11 +48,15 @@ func (d *Deliverer) lookAgain(u *unrecorded) (over bool) {
 	if u.Key.Slot >= d.window.Oldest() || !d.node.FeedConnected() || !d.Due(u.nextLook) {
 		return false
 	}
-	if u.looks++; u.looks <= lastLooks {
-		d.Emit(Examine{Slot: u.Key.Slot, Root: u.Root, Final: true})
-		u.nextLook = d.After(d.SlotDuration)
+	most := lastLooks
+	if u.kept {
+		most += slowLooks
 	}
-	return u.looks > lastLooks
+	if u.looks++; u.looks <= most {
+		d.Emit(Examine{Slot: u.Key.Slot, Root: u.Root, Final: true})
+		u.nextLook = d.After(d.SlotDuration << max(u.looks-lastLooks, 0))
+	}
+	return u.looks > most
 }
 
 func (d *Deliverer) examinedLate(root auction.Hash, verdict auction.Verdict) {

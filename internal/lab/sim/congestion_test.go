@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
 )
 
 // riseWithNewPayloads offers bids for a time, each better than all before it and sharing no byte with them.

@@ -32,3 +32,18 @@ func TestABlockIsRecordedThoughEveryMachineLosesPowerAsItIsPublished(t *testing.
 		require.Contains(t, s.ledger.recorded, signed.bid)
 	})
 }
+
+func TestABlockIsRecordedThoughTheNodesLagAfterAPowerLoss(t *testing.T) {
+	tell(t, func(s story) {
+		signed := s.blockToSend()
+		signed.importTime = 14 * s.slotDuration
+		s.publishAndDie(signed)
+		stopping(powerLoss).strike(s.world, (*relay).up, ms)
+		s.runFor(6 * s.slotDuration)
+		s.open(8)
+		s.runFor(6 * s.slotDuration)
+		require.Empty(t, s.ledger.recorded)
+		s.runFor(6 * s.slotDuration)
+		require.Contains(t, s.ledger.recorded, signed.bid)
+	})
+}

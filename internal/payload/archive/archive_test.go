@@ -164,7 +164,13 @@ func TestAnotherVotersVolumeMakesUpForADamagedOne(t *testing.T) {
 	volumes, err := filepath.Glob(dir + "/*/0/7/*")
 	require.Len(t, volumes, 3, err)
 	for i, path := range volumes {
-		requireArchived(t, archive.Folder(dir), b)
+		reader := archive.NewReader(archive.Folder(dir), network)
+		bids, unread := reader.Find(7, b.Ref().BlockHash)
+		require.Equal(t, []*auction.Bid{b.Bid}, bids)
+		require.Equal(t, i == 2, unread != nil, "a volume whose rows are damaged may have more")
+		_, p, err := reader.Get(b.Ref())
+		require.NoError(t, err)
+		require.Equal(t, b.Payload, p)
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)
 		data[[]int{10, len(data) - 1, 10}[i]] ^= 1

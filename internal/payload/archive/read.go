@@ -55,7 +55,7 @@ type hit struct {
 	in object
 }
 
-// Find returns the bids for a block. It says that there are none only if it could read all that the archive has of the slot.
+// Find returns the bids for a block. Unless it could read all that the archive has of the slot, they come with an error.
 func (r *Reader) Find(slot auction.Slot, blockHash auction.Hash) (bids []*auction.Bid, err error) {
 	hits, err := r.search(slot, blockHash)
 	for _, h := range hits {
@@ -63,10 +63,7 @@ func (r *Reader) Find(slot auction.Slot, blockHash auction.Hash) (bids []*auctio
 			bids = append(bids, h.Bid())
 		}
 	}
-	if len(bids) > 0 {
-		return bids, nil
-	}
-	return nil, err
+	return bids, err
 }
 
 // Get returns a bid from the first volume whose copy matches its root.
