@@ -63,3 +63,8 @@ The checker then judges the quiet rounds by the same rule, which gave that run o
 
 At 1cd18937 ten runs of ten passed on two cores, among them the three seeds that had failed. The margin is under a quarter of the CPU. With two networks on three cores, about half of the runs kept every promise. The others mostly had over 1% of headers take over 200 ms.
 An idle network still takes 0.8 of a core, at about 250 µs a message, and no one function has a tenth of that.
+
+## It still fails on a full host
+
+At be43e82a, on two cores of a 32-core VM whose load average was about 50, `TestFaults` failed three runs of six. The two failures that were read had 8 of 421 and 7 of 408 headers refused or slow, with the load itself 49 to 91 ms late.
+Their seeds, 67380189 and 200167655, were then played beside 7b5169f8. Both builds failed both, the earlier one by more. No fix was tried.

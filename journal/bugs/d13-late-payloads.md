@@ -25,7 +25,7 @@ It still excuses a change amid faults, because it counts quorums under one roste
 most 720 ms. An envelope that a tester once saw 2.6 s late did not recur in 80 slots of faults on running relays.
 
 With 1% or 3% of messages lost whole, one or three voters a region, and up to two regions killed as the block came, 1,200 simulated deliveries took at most 710 ms. P4 now states 3%.
-`TestAPayloadArrivesInASecondWithThreePercentLossAndTwoRegionsDead` has ten such runs.
+`TestAPayloadArrivesInASecondWithThreePercentLossAndTwoRegionsDead` has ten such runs. On five running relays with 3% loss, the slowest in 12 slots took 692 ms in Fulu, and 490 ms in Gloas.
 
 **Tests.** `TestABlockWhosePublisherDiesIsDeliveredThoughNoNodeVouchesForIt` and `TestAPayloadArrivesInASecondThoughMostPacketsAreLost` are expected to fail.
 `TestNoHeaderIsServedWhileOneCrashCouldLeaveNoNodeToVouch` fails without the fix. `TestAPayloadArrivesInASecondInEveryRegionThoughOnePacketInAHundredIsLost`, `TestARegionDeliversInASecondThroughItsOnlyLink` and `TestFixedSeeds` pass.
