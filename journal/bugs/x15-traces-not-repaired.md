@@ -21,3 +21,5 @@ A tester found that it counted on a dead voter's disk (`TestMendingDoesNotCountO
 
 **Cost.** A mended voter has all of those slots' rows: 1.5 times its share among three voters, and three times among 35. It stops with 5% of its disk free.
 It fetches 500 rows for each round trip, so a busy year takes days. Nothing scrubs the archive, and an unseated relay's own archive is out of reach.
+
+Beside voters of v0.6.0, which mend nothing, a tester once still saw traces end with `REPAIR` at 0.
