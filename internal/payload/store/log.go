@@ -139,6 +139,16 @@ func (l *log) prepareSpare() error {
 	return err
 }
 
+// spareID is zero if there is none.
+func (l *log) spareID() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if l.spare == nil {
+		return 0
+	}
+	return l.spare.id
+}
+
 // trim closes the packs of earlier slots, and the least recently used until the rest
 // are within the limits. The writer calls it when all that it wrote is in the index.
 func (l *log) trim(keepFrom auction.Slot) {

@@ -1,14 +1,18 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
 )
+
+var nextPackKey = []byte{bookmarkPrefix, byte(nextPack)}
 
 // recover runs whenever the index has been opened. It adds what only the open packs hold, and seals them.
 func (s *Store) recover(db *pebble.DB) error {
@@ -16,6 +20,13 @@ func (s *Store) recover(db *pebble.DB) error {
 	names, err := s.files.List(s.files.openDir())
 	if err != nil {
 		return err
+	}
+	if id, _ := kv.Get(db, nextPackKey); len(id) == 8 { // the index reports its own damage
+		if next := binary.BigEndian.Uint64(id); next != 0 && !slices.Contains(names, fmt.Sprintf(openName, next)) {
+			if err := s.noteLoss(next); err != nil {
+				return err
+			}
+		}
 	}
 	var replayed []*pack
 	for _, name := range names {
@@ -55,12 +66,33 @@ func (s *Store) replay(db *pebble.DB, p *pack) error {
 				enter(batch, e, e.value())
 			}
 		}
+		if hasEntryFrom(file, p) {
+			if err := s.noteLoss(p.id); err != nil {
+				return err
+			}
+		}
 		if batch.Empty() {
 			return nil
 		}
 		// The process may have died between a write and its sync.
 		return errors.Join(file.SyncData(), writeProgress(batch, p))
 	})
+}
+
+// hasEntryFrom reports whether a record was written to its end, beyond what could be replayed. It may then have been synced.
+func hasEntryFrom(file vfs.File, p *pack) bool {
+	info, err := file.Stat()
+	for offset := p.size; err == nil && int64(offset) < min(info.Size(), 2*maxPackSize); offset += blockSize {
+		if e, _, _ := readRecord(reader{file}, p.id, offset); e != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Store) noteLoss(pack uint64) error {
+	s.logger.Warn("this folder may lack its newest bids; any are to be restored from other relays", "pack", fmt.Sprintf(openName, pack))
+	return s.SetWholeFrom(refilling)
 }
 
 // checkpoint syncs the index, and then seals the packs that it no longer needs as its log.
@@ -70,7 +102,7 @@ func (s *Store) checkpoint() error {
 	var packs []*pack
 	err := s.index.Write(func(db *pebble.DB) error {
 		packs, s.unsealed = slices.Concat(s.unsealed, s.log.takeClosed()), nil
-		return s.failOn(errors.Join(s.log.prepareSpare(), db.LogData(nil, pebble.Sync)))
+		return s.failOn(errors.Join(s.log.prepareSpare(), db.Set(nextPackKey, binary.BigEndian.AppendUint64(nil, s.log.spareID()), pebble.Sync)))
 	})
 	if err != nil || len(packs) == 0 {
 		return err

@@ -192,6 +192,7 @@ func (s *Store) checkpointLoop(ctx context.Context) {
 func (s *Store) Close() error {
 	s.stop()
 	s.checkpoints.Wait()
+	s.SetBookmark(nextPack, 0)
 	defer s.log.abandon()
 	return s.index.Close()
 }
