@@ -17,7 +17,7 @@ import (
 )
 
 func TestOnlyAPublishedBlockIsRevealedAndNoneIsCalledRejected(t *testing.T) {
-	n := startRegistered(t, "chain.slot_length=6s", "chain.client=grandine+lighthouse+grandine+lighthouse+grandine", "chain.import_time=10s")
+	n := startRegistered(t, "chain.slot_length=6s", "chain.client=lighthouse+lighthouse+grandine+lighthouse+grandine", "chain.import_time=10s")
 	slot := n.nextAuction()
 	parent := slot.Final()
 	n.bid(t, usEast, parent, 100)

@@ -28,9 +28,11 @@ With 1% or 3% of messages lost whole, one or three voters a region, and up to tw
 `TestAPayloadArrivesInASecondWithThreePercentLossAndTwoRegionsDead` has ten such runs. On five running relays with 3% loss, the slowest in 12 slots took 692 ms in Fulu, and 490 ms in Gloas.
 
 **Tests.** `TestABlockWhosePublisherDiesIsDeliveredThoughNoNodeVouchesForIt` and `TestAPayloadArrivesInASecondThoughMostPacketsAreLost` are expected to fail.
-`TestNoHeaderIsServedWhileOneCrashCouldLeaveNoNodeToVouch` fails without the fix. `TestAPayloadArrivesInASecondInEveryRegionThoughOnePacketInAHundredIsLost`, `TestARegionDeliversInASecondThroughItsOnlyLink` and `TestFixedSeeds` pass.
+`TestNoHeaderIsServedWhileAQuorumHasNoNodeToVouch` fails without the fix. `TestAPayloadArrivesInASecondInEveryRegionThoughOnePacketInAHundredIsLost`, `TestARegionDeliversInASecondThroughItsOnlyLink` and `TestFixedSeeds` pass.
 
 **Failed attempts.** Taking a block's votes as proof was judged on paper. They come at 4 s, when a payload is of no more use to the proposer.
 
 **Cost.** A network that has Grandine at all but one of its voters sells nothing before Gloas. So two fault tests now have two relays with another client, whose nodes cannot help them:
 `TestOnlyAPublishedBlockIsRevealedAndNoneIsCalledRejected`, and the case `grandine-forgotten`.
+
+**Two vouchers were not enough.** A tester (a model) put them in one region, and cut that off as it published. The rest answered 503. No header is now served while any quorum lacks a voucher.

@@ -10,7 +10,7 @@ import (
 
 var (
 	noPublisher = auction.Refuse(auction.Unavailable, "neither this relay nor any voter has a working beacon node, so no block could be published")
-	noVoucher   = auction.Refuse(auction.Unavailable, "Grandine could not show that a block is public if its relay died, and fewer than two voters have another client that works")
+	noVoucher   = auction.Refuse(auction.Unavailable, "Grandine could not show that a block is public if its relay died, and some quorum has no voter with another client that works")
 	fewSigners  = auction.Refuse(auction.Unavailable, "no quorum of voters has both the builder's key and a working beacon node, so an envelope might not follow")
 	fewVotes    = auction.Refuse(auction.Unavailable, "too few voters can write to their disks, so a signed block could not claim its slot")
 )
@@ -36,15 +36,11 @@ func (d *Deliverer) WhyNotDeliver(slot auction.Slot) *auction.Refusal {
 	return nil
 }
 
-// lacksVouchers reports whether the death of a block's publisher could leave working nodes, but none that can vouch for it. Relays ask only voters.
+// lacksVouchers reports whether a fault could leave a quorum with working nodes, but none that can vouch for a block. Relays ask only voters.
 func (d *Deliverer) lacksVouchers() bool {
-	vouchers, needed := 0, d.node.FeedConnected() && !d.node.FeedVouches()
-	for _, id := range d.Roster.AllVoters() {
-		if d.Peers.Able(id, message.Publishes|message.Unvouching, d.Now) {
-			needed = true
-		} else if d.Peers.Able(id, message.Publishes, d.Now) {
-			vouchers++
-		}
-	}
-	return needed && vouchers < 2
+	unvouching := func(id roster.RelayID) bool { return d.Peers.Able(id, message.Publishes|message.Unvouching, d.Now) }
+	needed := d.node.FeedConnected() && !d.node.FeedVouches() || slices.ContainsFunc(d.Roster.AllVoters(), unvouching)
+	return needed && d.Roster.IsQuorum(func(id roster.RelayID) bool {
+		return unvouching(id) || d.Peers.Able(id, message.Answers, d.Now) && !d.Peers.Able(id, message.Publishes, d.Now)
+	})
 }

@@ -33,7 +33,8 @@ func TestNoHeaderIsSignedThatCannotBeDelivered(t *testing.T) {
 		{[]message.Abilities{sound, sound, down}, true, true},
 		{[]message.Abilities{sound, keyless, keyless}, true, false},
 		{[]message.Abilities{sound, keyless, down}, true, false},
-		{[]message.Abilities{grandine, grandine, sound}, true, true},
+		{[]message.Abilities{grandine, sound, sound}, true, true},
+		{[]message.Abilities{grandine, grandine, sound}, false, true},
 		{[]message.Abilities{grandine, grandine, down}, false, true},
 		{[]message.Abilities{down, down, down}, false, false},
 	} {

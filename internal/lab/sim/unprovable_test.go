@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,20 +11,20 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-func TestNoHeaderIsServedWhileOneCrashCouldLeaveNoNodeToVouch(t *testing.T) {
+func TestNoHeaderIsServedWhileAQuorumHasNoNodeToVouch(t *testing.T) {
 	tellInSlotsOf(t, 6*time.Second, func(s story) {
 		s.runUntil(2 * time.Second)
 		key, asked := s.open(1), s.follower(tokyo)
 		s.runFor(time.Second)
 		s.save(key, 1, usEast)
-		for others := range 3 {
+		for others := range roster.Region(4) {
 			for _, r := range s.relays {
-				r.feed.unvouching = !slices.Contains(s.voters(usEast)[:others], r)
+				r.feed.unvouching = r.Region >= others
 				r.process.observe()
 			}
-			s.runFor(time.Second)
+			s.runFor(750 * ms)
 			refusal := s.headerToSign(asked, key).Refusal
-			require.Equal(t, others == 2, refusal == nil, refusal)
+			require.Equal(t, others == 3, refusal == nil, refusal)
 		}
 		require.Len(t, s.violations, 1, "the check of service has no excuse for those refusals")
 		s.violations = nil
