@@ -509,3 +509,57 @@ After 002420a4's wait the script polls again, so that requests are in flight as 
 Three more are restored as the table says: the hold for a clock that is ahead, dd1a538b, and be7cf49e with d686723c. Two runs of `faults-short` that shared four cores had 3 and 4 settled rounds to judge.
 
 A copy of `grandine-forgotten` gives the third relay the shared node beside its mute one. It passes, and fails on a build that trusts a node whose version is unknown.
+
+## The changes since 7b5169f8
+
+A second reader (a model) read the changed and new tests, checkers and promises up to fcca30ec, and some earlier tests that had no second reading. The findings come from reading unless they name a run. Runs with a changed test used a scratch copy.
+
+### Weaker
+
+| Change | Finding | What would restore it |
+|---|---|---|
+| A14 has left the known issues | Its test now runs only at level 7. Run at level 6, it disowns slots up to 31 and not 9, so acknowledged bids can still be lost there. The changelog says so, but the known issues say that only A23 can lose one. E7, E8, L13, X11 and D14's blob also need level 7 | List what stays open at level 6, and keep A14's test at that level as an expected failure |
+| X11 has left the known issues | The simulator syncs a kept sale in a fixed 3 ms, and nothing in the product waits for that write. Run with 500 ms, the power-loss test fails | List the rest of X11, with an expected failure on slow disks |
+| The rest of K22 is now under K15 in "Limits" | A kept folder and a voter on v0.6.0 still revive a roster. The row's reason is about snapshots, and neither of K15's tests shows this | Move the sentence back to the open bugs, with a test |
+| N20's test | Its 60,000 notices came at once, and now come over 15 s, in slots of 24 s and not 6. After 600 ms it asks a tenth as often. Run at once, it still fails. Relays do now pace decisions, and that has its own test | Keep the old burst as an expected failure beside the paced one, and ask in every step |
+| `P7-stands` has the excuse `nobodyMaySell`, and the conditions have a section on P7 | The promise has its old text, but the three exceptions have moved to the conditions. They now end with the doubt, which is better. The excuse asks the product's own `WhyNotSell`, so a rule that wrongly bars a bid everywhere excuses itself. `TestSeedsWithReplaceableBids` passes without it, and `TestABidInDoubtIsPassedOverAndThenStandsAgain` needs it | Excuse only a bid that a story has put in doubt, and say in P7 that such a bid is passed over |
+| The simulator founds its networks at level 7 | Only the tests of upgrades still play level 6, at which every existing network runs. Run at level 6, `TestFixedSeeds` and the seeds with collateral and with replaceable bids pass | Also play some seeds with `firstLevel` at 6 |
+| X8's test is deleted | It still shows the empty list when run. Its replacements test that `roster refound` refuses to make such a roster. One written by hand is unchecked | Keep it as an expected failure, for that case |
+| A20's test | The voters now call `learnLapsed` before the wipe. The old test, without that call, still shows the empty list when run. The seeds of `internal/lab/aging` run the real loop | Keep the old test for a wipe that comes before the voters have looked |
+| `TestStateStaysFlatOverManySlots` | It failed, and now waits up to ten more slots while any relay has a task. Run without the wait, it has 1,558 elements against a bound of 1,422. A lasting leak still fails it | Wait only while a block has no row, and require that no task is left |
+| The gateway's two tests of roots are deleted | All 50 of a TCP burst on another root used to get `unknown_parent`. Past 4 MiB a second such bids now get `not_needed`, with the words "below floor", and over TCP no root. Over HTTP a builder that reads only the message cannot tell it from `outbid`. C7 has left "Limits" | Send that burst to a real relay and allow no `outbid`. List the message as what is left of C7 |
+| `TestOnlyAPublishedBlockIsRevealedAndNoneIsCalledRejected` | Two nodes are Grandine, where four were, because the old mix now sells nothing. Both relays that it asks still have Grandine | Nothing. It is a [recorded cost](bugs/d13-late-payloads.md) |
+
+### New tests
+
+No new test asserts nothing. The expected failures for A23, R13, S7, Y5, Y8 and Y10 were run, and each shows its bug. Two tests show less than their names say.
+
+- M23's test sees no refusal. It finds a winner that `WhyNotSell` would refuse, as the relay does outside the core. A fix in the relay would leave it unchanged.
+- `TestStreamsFollowABuilderThatReplacesFasterThanItIsSimulated` does not require a stream to follow a builder that lowers. With simulations of 500 ms one sent 1,000, 999, 998, 997, 5 and 988, and passed because the header's winner had fallen to 5 too. At 200 ms it followed each step, so the test could demand that.
+
+### As strict or stricter
+
+| Change | Finding |
+|---|---|
+| P4, the targets for one winner, `settled_agreement`, the whole shares, the largest block's envelope, the hold for a far date, and both scripts for collateral | Stricter |
+| P6's heading | Its text already allowed one block for each proposer, and `one_block` still allows only one |
+| T11 | It has moved from "Limits" to the open bugs |
+| The rule for Grandine in P4's conditions, and its two tests | They demand more refusals, which is D13's cost. The story waits 750 ms and not 1 s for each |
+| `not_needed` in place of `outbid` | The simulator and the load hold it to the rules for `outbid`. An `outbid` must now be true of the bid's own root |
+| `checkHeader` skips a stream's empty answer | Only the new tests of streams ask such a query, and there it means that nothing is sent |
+| S7's test | The old workload must now pass, and a harder one is the expected failure |
+| The tests of E7, E8, K22, L13, X4, X10, X15 and D14's blob | Each expected failure is now an assertion, at level 7. X4's uses the new `nth` |
+| The tests of `kzg`'s lanes | They lose the cases for a thread that no longer exists |
+| Three changed mutants, the wire samples, the tests of levels, the closed store and the damaged volume | Each follows the changed code, and asserts as much |
+
+### Tests that had no second reading
+
+| Test | Finding |
+|---|---|
+| The excuses in `lopsided_test.go` | They excuse no split, and stay within P5's conditions. But they drop every `available` violation, so a run that refused every request would pass. Dates 280 ms old had 17% to 58% refused. "Slow links out" at 150 ms had 4 of 1,200. It should excuse only the two refusals for an old date, and bound their number |
+| The two mutants' stories | Both mutants were run, and are caught. The flood of notices keeps its old timing beside two new ones. "A voter asks what a rival block sold" still has the name of the deleted rule |
+| `TestABidThatMovesDuringAQueryIsNotLeftOut` | Sound. It fails when run without `mayHaveRaced` |
+| `TestWipesLoseNoBidThatWaitsForTheArchive` | Sound. It demands two whole copies after each wipe, and then every bid in the archive, at both levels |
+| `kept_test.go` | Sound. It clears the checker's memory of the abandoned roster, as a rollback must. The last test accepts that the wiped voter goes astray, and none has a voter on v0.6.0 |
+| The two tests that skip the race detector | CI runs both without it. `TestTheLargestBatchOfUnchangedTermsIsConfirmedInTime` sends a tenth of that batch in a tenth of the time. The largest block's test no longer skips |
+| The copies of the testers' cases | No assertion is looser. The copies of `grandine-forgotten` add mute nodes so that headers are served, and the one with two also checks that its fault happened. `full-start-unarchived` has more and larger bids, which lets a start free closed packs, and demands the start. Its original, with only open packs, is not replaced by it. The case of firm pledges in a stream has slower simulations, and the history's checker only prints more |
