@@ -38,6 +38,8 @@ type bid struct {
 	overpays bool
 	// staked is set if it pays the wallet, and fitsOneBranch if another branch's preferences would rule it out.
 	staked, fitsOneBranch bool
+	// doubted is set by a story that makes the bid unsellable.
+	doubted bool
 	// sequence is the highest that it has been sent with. Its payload does not show that.
 	sequence uint64
 	// Transactions with one ID are the same piece. cut is the payload, once it has been needed.

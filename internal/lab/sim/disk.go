@@ -36,6 +36,8 @@ type disk struct {
 	// proofs outlast even a wipe here, since no stale one may do harm.
 	proofs repairtest.Proofs
 	sales  []keptSale
+	// saleTime, if set, is how long a sale takes to sync.
+	saleTime time.Duration
 	// listed counts the bids in its inventories.
 	listed int
 

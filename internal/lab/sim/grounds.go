@@ -27,7 +27,7 @@ func (p *process) grounds(offered auction.Bid) delivery.Grounds {
 	return g
 }
 
-// nobodyMaySell reports whether every relay would refuse a bid's header.
+// nobodyMaySell reports whether a story has put a bid in doubt, and every relay would refuse its header.
 func (w *world) nobodyMaySell(b *bid) bool {
-	return len(w.list(func(r *relay) bool { return r.up() && r.process.grounds(b.Bid).WhyNotSell(&b.Bid) == nil })) == 0
+	return b.doubted && len(w.list(func(r *relay) bool { return r.up() && r.process.grounds(b.Bid).WhyNotSell(&b.Bid) == nil })) == 0
 }

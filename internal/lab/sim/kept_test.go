@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -68,9 +71,9 @@ func TestAFolderKeptThroughARollbackBringsNoHandoverBack(t *testing.T) {
 }
 
 // keptFolderCoop has gone back on a change, and ignores relay 1, which has not.
-func keptFolderCoop(t *testing.T) *world {
+func keptFolderCoop(t *testing.T, at level.Level) *world {
 	t.Helper()
-	w := smallCoop(t, 1)
+	w := coopAt(t, at, []roster.RelayID{0, 2, 4}, 1)
 	w.goBackOn(w.successor(1, 2, 4), 1)
 	w.heal(only(w.relays[1]))
 	w.passSlots(2)
@@ -87,18 +90,32 @@ func (w *world) demandFirstRoster(at ...roster.RelayID) {
 }
 
 func TestAKeptFolderAndAWipedVoterBringNoHandoverBack(t *testing.T) {
-	w := keptFolderCoop(t)
+	w := keptFolderCoop(t, level.Mended)
 	w.rebuild(w.relays[2], ms)
 	w.passSlots(4)
 	w.demandFirstRoster(0, 2, 4)
 }
 
-func TestNobodyFollowsAWipedVoterThatHeardOnlyAKeptFolder(t *testing.T) {
-	w := keptFolderCoop(t)
+func misleadAWipedVoter(t *testing.T, at level.Level) *world {
+	t.Helper()
+	w := keptFolderCoop(t, at)
 	w.partition(only(w.relays[1], w.relays[2]), 3*w.slotDuration)
 	w.rebuild(w.relays[2], ms)
 	w.passSlots(7)
 	require.EqualValues(t, 2, w.progress(2).Version)
+	return w
+}
+
+func TestNobodyFollowsAMisledVoterAtLevel6(t *testing.T) {
+	var breach error
+	if misleadAWipedVoter(t, level.First).progress(4).Version > 1 {
+		breach = errors.New("the abandoned roster has taken over")
+	}
+	knownbug.Expect(t, "K22", breach)
+}
+
+func TestNobodyFollowsAWipedVoterThatHeardOnlyAKeptFolder(t *testing.T) {
+	w := misleadAWipedVoter(t, level.Mended)
 	w.demandFirstRoster(0, 4)
 	require.Contains(t, w.progress(4).Note, "ignores relay 1, relay 2")
 }

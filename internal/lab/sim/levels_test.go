@@ -166,3 +166,10 @@ func TestAMessageNeedsTheLevelOfWhatIsSetInIt(t *testing.T) {
 		assert.Equal(t, want, levelNeeded(reflect.ValueOf(&message.Under{Inner: inner})))
 	}
 }
+
+func TestSeedsAtTheLastReleasesLevel(t *testing.T) {
+	sideBySide(t)
+	for first, count := range map[uint64]uint64{0: 20, replacingFrom: 5, pledgingFrom: 5, turmoilFrom: 5} {
+		Sweep(t.Context(), earlierFrom+first, earlierFrom+first+count, 1, 2, func(r Result) { assert.Empty(t, r.Violations, "seed %d", r.Seed) })
+	}
+}

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,7 +61,9 @@ func TestOneWinnerWhereExchangesSayLittleOfTheTime(t *testing.T) {
 				assert.Zero(t, *splits, "dates with two winners")
 				// P2 may forbid an old date's winner. A relay whose questions travel slowly must assume so sooner.
 				if ahead < -150*ms || ahead < 0 && name == "slow links out" {
-					s.violations = slices.DeleteFunc(s.violations, func(v Violation) bool { return v.Property == Available })
+					s.violations = slices.DeleteFunc(s.violations, func(v Violation) bool {
+						return v.Property == Available && (strings.Contains(v.Detail, "no longer knows the winner") || strings.Contains(v.Detail, "has fallen due since"))
+					})
 				}
 				assert.Empty(t, s.violations)
 			})

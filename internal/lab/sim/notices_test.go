@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/notices"
@@ -106,5 +107,21 @@ func TestABurstOfNoticesStopsNoSale(t *testing.T) {
 }
 
 func TestNoBurstOfNoticesIsLargeEnoughToStopASale(t *testing.T) {
+	sideBySide(t)
+	sh := shape{slotDuration: 6 * time.Second, linkPercent: 100}
+	for site := range kestrelRoundTrips {
+		sh.regions = append(sh.regions, region{site: site, voters: 1, followers: 1})
+	}
+	s := story{newWorld(sh, newDice(0), Trace{}), t}
+	s.startAll()
+	s.runUntil(0)
+	breach := s.askAmidNotices(60_000, math.MaxInt)
+	for _, v := range s.violations {
+		require.Equal(t, Available, v.Property)
+	}
+	knownbug.Expect(t, "N20", breach)
+}
+
+func TestPacedDecisionsStopNoSale(t *testing.T) {
 	tellInSlotsOf(t, 24*time.Second, func(s story) { require.NoError(t, s.askAmidNotices(60_000, notices.CommandsPerSecond)) })
 }

@@ -18,7 +18,7 @@ type keptSale struct {
 
 func (p *process) keepSale(sale message.Sale) {
 	if now := p.world.now; p.disk.soundSince(now) {
-		p.disk.sales = append(p.disk.sales[max(len(p.disk.sales)+1-sales.MaxKept, 0):], keptSale{sale, p, now + 3*ms})
+		p.disk.sales = append(p.disk.sales[max(len(p.disk.sales)+1-sales.MaxKept, 0):], keptSale{sale, p, now + max(3*ms, p.disk.saleTime)})
 	}
 }
 

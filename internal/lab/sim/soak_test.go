@@ -51,6 +51,7 @@ func TestStateStaysFlatOverManySlots(t *testing.T) {
 			}
 			w.runUntil(w.slotStart(next))
 		}
+		require.False(t, slices.ContainsFunc(w.relays, isBusy), "a task never ends")
 		for _, r := range w.relays {
 			elements += footprint(reflect.ValueOf(r.process.node), map[uintptr]bool{})
 		}

@@ -1,9 +1,13 @@
 package sim
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 )
 
 func TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver(t *testing.T) {
@@ -21,16 +25,31 @@ func TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver(t *testing.
 	})
 }
 
+func (s story) publishAsAllLosePower() error {
+	signed := s.blockToSend()
+	s.publishAndDie(signed)
+	stopping(powerLoss).strike(s.world, (*relay).up, ms)
+	s.runFor(6 * s.slotDuration)
+	s.open(8)
+	if s.runFor(3 * s.slotDuration); !slices.Contains(s.ledger.recorded, signed.bid) {
+		return errors.New("the block is public, and has no delivered row")
+	}
+	return nil
+}
+
 func TestABlockIsRecordedThoughEveryMachineLosesPowerAsItIsPublished(t *testing.T) {
+	tell(t, func(s story) { require.NoError(t, s.publishAsAllLosePower()) })
+}
+
+func TestABlockIsRecordedThoughSlowDisksLosePowerAsItIsPublished(t *testing.T) {
+	var breach error
 	tell(t, func(s story) {
-		signed := s.blockToSend()
-		s.publishAndDie(signed)
-		stopping(powerLoss).strike(s.world, (*relay).up, ms)
-		s.runFor(6 * s.slotDuration)
-		s.open(8)
-		s.runFor(3 * s.slotDuration)
-		require.Contains(t, s.ledger.recorded, signed.bid)
+		for _, r := range s.relays {
+			r.disk.saleTime = 500 * ms
+		}
+		breach = s.publishAsAllLosePower()
 	})
+	knownbug.Expect(t, "X11", breach)
 }
 
 func TestABlockIsRecordedThoughTheNodesLagAfterAPowerLoss(t *testing.T) {

@@ -45,17 +45,19 @@ func TestAPledgeThatMayNoLongerBeSoldGivesWayToTheNextBest(t *testing.T) {
 var doubts = map[string]func(at *relay, b *bid, raised bool){
 	"its builder is suspect": func(at *relay, b *bid, raised bool) {
 		suspicion := delivery.Suspicion{Slot: b.Key.Slot - 1}
-		if raised {
+		if b.doubted = raised; raised {
 			suspicion.Suspects = []message.Suspect{{Builder: b.Rank.Builder}}
 		}
 		at.process.suspect(suspicion)
 	},
 	"the stake has stopped": func(at *relay, b *bid, raised bool) {
-		if b.staked, at.outlook.stake.Missed = true, 1; !raised {
+		if b.doubted, b.staked, at.outlook.stake.Missed = raised, true, 1; !raised {
 			at.outlook.stake.Resumed = 1
 		}
 	},
-	"another branch's preferences bind": func(at *relay, b *bid, raised bool) { b.fitsOneBranch, at.outlook.rebranched = true, raised },
+	"another branch's preferences bind": func(at *relay, b *bid, raised bool) {
+		b.doubted, b.fitsOneBranch, at.outlook.rebranched = raised, true, raised
+	},
 }
 
 func (s story) requireWinner(b *bid) {

@@ -3,6 +3,7 @@ package repairer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -188,4 +190,14 @@ func TestRetentionDoesWithoutAVoterUntilItReturnsWithALastCopy(t *testing.T) {
 		c.blocks = append(c.blocks, b)
 		c.requireTwoCopies()
 	})
+}
+
+func TestAVoterWhoseUploadsAreAheadDisownsNoSlotThatWaitsAtLevel6(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		if disownedBeside(t, level.First, storetest.NewBuilder(2).Block(30)) > 10 {
+			breach = errors.New("a slot that waits for an archive is disowned")
+		}
+	})
+	knownbug.Expect(t, "A14", breach)
 }

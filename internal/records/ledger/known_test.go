@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+)
+
+func (n aging) emptyListFor950() error {
+	q := All(Received)
+	inSlot(950)(&q)
+	if rows, err := n.relays[0].Find(n.t.Context(), q); err == nil && len(rows) == 0 {
+		return errors.New("the slot is said to have had no bid")
+	}
+	return nil
+}
+
+func TestADemotedVotersBidsAreNotDenied(t *testing.T) {
+	n := aging{newNetwork(t), t, 0}
+	n.bid(950, 0, 10, follower)
+	knownbug.Expect(t, "X8", n.emptyListFor950())
+}
+
+func TestAVoterThatWasAwayVouchesForNoSlotThatExpiredJustBeforeAWipe(t *testing.T) {
+	n := aging{newNetwork(t), t, 0}
+	n.bid(950, 0, 10, 0, 1)
+	for _, r := range n.relays[:2] {
+		require.NoError(t, r.config.Store.DeleteBefore(951))
+	}
+	n.wipeInTurn(0)
+	knownbug.Expect(t, "A20", n.emptyListFor950())
+}
