@@ -23,4 +23,4 @@ A bid's deadline counts from the relay's freshness, so the better bid fell due b
 **Not built.** Freshness for bids could advance on a partial page. At 32 KiB a round trip, 3,000 notices would still have taken over 400 ms on most links.
 
 **Second fix.** Commands and revocations wait their turn, so that all relays together make at most 4,000 a second. `TestARelayMakesNoMoreThanItsShareOfDecisions` failed without that.
-`TestNoBurstOfNoticesIsLargeEnoughToStopASale` used to store its 60,000 at once. It now stores them at that pace, and no header is refused. A founding file's builders are not paced, as nothing is on sale yet.
+`TestPacedDecisionsStopNoSale` stores 60,000 at that pace. `TestNoBurstOfNoticesIsLargeEnoughToStopASale` stores them at once, and is still expected to fail. A founding file's builders are not paced, as nothing is on sale yet.
