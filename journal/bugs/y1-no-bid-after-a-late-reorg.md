@@ -6,5 +6,7 @@
 
 **Test.** `TestAProposerGetsABidThatCameJustAfterALateReorg` is expected to fail.
 
-**Not tried.** A date's winner could be the first that any moment has in the next 200 ms. That is still a function of the words, but relays must all start to use it in one slot, so it needs a new level.
-It would also delay every true "no bid" by 200 ms, which is the whole of a proposer's allowance. A stream or `headerDelay` already gets the later bid.
+**Failed attempt.** A date with no winner took that of 100 ms later, which is still a function of the words. The test above then got its bid, and no round split. But every true "no bid" waited too.
+In the simulator a healthy network's p99 wait rose from about 73 ms to 165 and 170. With two regions of five cut off as an auction's first bids came, it rose from 165 to 264, and 1,190 of 7,500 requests took over 200 ms. It was not kept.
+
+**Not tried.** Voters could echo that a bid is on its way, so that only those dates wait. They hear of it at different moments, so they would [tie](r13-tied-words.md) while a region is down. A stream or `headerDelay` already gets the later bid.

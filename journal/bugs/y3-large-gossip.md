@@ -6,6 +6,13 @@
 
 **Test.** `TestTheLanesOfManyBuildersDoNotTravelAsBulk` is expected to fail. It shows the size, and not the refusals.
 
-**Not tried.** A reply could be split into control packets. Its asker must count itself fresh only once it has them all, which needs a new level.
+**Attempt.** At level 7, a message of up to 84 KB went as control messages, which the receiver joined before its node saw any. `replacing` then ran four slots of seed 187332 with no fault, on five relays and four cores.
+
+| | Messages over 21 KB | Headers refused, of 214 | getHeader p99, ms |
+|---|---|---|---|
+| As bulk | 22 | 0 | 128 |
+| In pieces | 12 | 0 | 152 |
+
+Each row is one run, and both were void since the load fell behind. The refusals did not show, and so few messages were large that the cause above is in doubt. The pieces were not kept.
 
 Y6, the 1.2% of headers that were refused or slow at 1,000 relays, was not traced and has no test.
