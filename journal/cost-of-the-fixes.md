@@ -2,7 +2,7 @@
 
 eb72a14f and d81c7d07 alternated on one 32-core VM, by `experiments/workloads/run.sh BINARY 2 osprey kestrel replacing`, on new seeds. No run broke a promise.
 
-**The host was too busy for these to settle anything.** The VM's cores waited 310 to 570 s in each batch of three, where a quiet host gives under 11. So the manual keeps its figures until a quiet run.
+**The host was too busy for these to settle anything.** The VM's cores waited 310 to 570 s in each batch of three, where a quiet host gives under 11.
 
 | p99, ms | Bid to everywhere | With eb72a14f | getHeader | With eb72a14f |
 |---|---|---|---|---|
@@ -12,3 +12,8 @@ eb72a14f and d81c7d07 alternated on one 32-core VM, by `experiments/workloads/ru
 
 `replacing` also ran twice on 15 relays and 20 cores, at 819a512a, with the same seeds for both builds. Its p50 and p99 were 207 and 288, then 183 and 303, against 155 and 233, then 165 and 235.
 So replaceable bids seem about 60 ms slower at p99. The likely cause is that a replacement now waits for its signature to be checked, which was not timed alone.
+
+## On a quiet host
+
+eb72a14f and 692af140 then alternated with `osprey` and `kestrel`. The cores waited 1 to 7 s in each batch, but 15 s in eb72a14f's first, which gave its 308 and 379.
+The [manual](../docs/performance.md#this-release) has the figures. `osprey` shows no cost, and `kestrel` about 10 ms at p99. `replacing` was not timed again.
