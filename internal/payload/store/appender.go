@@ -13,7 +13,7 @@ const (
 	bufferSize = 2 << 20
 )
 
-// appender gathers what a group of bids adds to one file. Its errors show at the sync.
+// appender gathers what a group of bids adds to one file. Its errors show at the finish.
 type appender struct {
 	buffer []byte
 
@@ -49,10 +49,7 @@ func (a *appender) flush() {
 	a.offset, a.buffer = a.offset+int64(len(a.buffer)), a.buffer[:0]
 }
 
-// sync makes all that was written durable.
-func (a *appender) sync() error {
-	if a.flush(); a.err != nil {
-		return a.err
-	}
-	return a.file.SyncData()
+func (a *appender) finish() error {
+	a.flush()
+	return a.err
 }

@@ -31,8 +31,8 @@ const (
 	Lapsed Bookmark = 'l'
 
 	expired Bookmark = 'e'
-	// nextPack is the id of the pack that may get bids before the index is synced again. It is zero after a clean stop.
-	nextPack Bookmark = 'p'
+	// hasEnds is 1 once the folder has its file of ends.
+	hasEnds Bookmark = 'h'
 )
 
 // Bookmark reads one.

@@ -72,7 +72,7 @@ func (s *Store) Import(copies []Copy) error {
 	if err := s.refusal(); err != nil {
 		return err
 	}
-	own := &log{files: s.files, out: appenders.Get().(*appender)}
+	own := &log{files: s.files, ends: &s.ends, out: appenders.Get().(*appender)}
 	defer appenders.Put(own.out)
 	defer own.abandon()
 	defer s.written.Raise()

@@ -44,7 +44,10 @@ func (s *Store) noteDamage(first, last auction.Slot) {
 	s.damaged.Raise()
 }
 
-func (s *Store) noteIndexDamage() { s.noteDamage(0, math.MaxUint64) }
+func (s *Store) noteIndexDamage() {
+	s.noteDamage(0, math.MaxUint64)
+	_ = s.SetWholeFrom(refilling) // or repair records it, but this start may not get that far
+}
 
 // blamesFile reports whether a read failed for a reason that may last, and says nothing of the bytes.
 func blamesFile(err error) bool {

@@ -38,6 +38,7 @@ type pack struct {
 // log is the packs that are open, which are also the index's write-ahead log. It has one writer at a time.
 type log struct {
 	files files
+	ends  *ends
 	out   *appender
 	// fresh and extents are the writer's scratch space.
 	fresh   payload.Payload
@@ -61,10 +62,10 @@ func (l *log) append(slot auction.Slot, puts []*put, placed func(e *entry, value
 		placed(&put.entry, p.appendRecord(l.out, &put.entry, l.fresh, l.extents))
 		clear(l.fresh)
 	}
-	if err := l.out.sync(); err != nil {
+	if err := l.out.finish(); err != nil {
 		return nil, 0, err
 	}
-	return p, int(p.size - start), nil
+	return p, int(p.size - start), l.ends.syncWith(p, start)
 }
 
 // share sets extents to each piece's place in the pack, and fresh to the pieces that are new to it.
@@ -137,16 +138,6 @@ func (l *log) prepareSpare() error {
 	defer l.mu.Unlock()
 	l.spare = p
 	return err
-}
-
-// spareID is zero if there is none.
-func (l *log) spareID() uint64 {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	if l.spare == nil {
-		return 0
-	}
-	return l.spare.id
 }
 
 // trim closes the packs of earlier slots, and the least recently used until the rest

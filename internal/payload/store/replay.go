@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,7 +13,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
 )
 
-var nextPackKey = []byte{bookmarkPrefix, byte(nextPack)}
+var hasEndsKey = []byte{bookmarkPrefix, byte(hasEnds)}
 
 // recover runs whenever the index has been opened. It adds what only the open packs hold, and seals them.
 func (s *Store) recover(db *pebble.DB) error {
@@ -20,13 +21,6 @@ func (s *Store) recover(db *pebble.DB) error {
 	names, err := s.files.List(s.files.openDir())
 	if err != nil {
 		return err
-	}
-	if id, _ := kv.Get(db, nextPackKey); len(id) == 8 { // the index reports its own damage
-		if next := binary.BigEndian.Uint64(id); next != 0 && !slices.Contains(names, fmt.Sprintf(openName, next)) {
-			if err := s.noteLoss(next); err != nil {
-				return err
-			}
-		}
 	}
 	var replayed []*pack
 	for _, name := range names {
@@ -39,9 +33,43 @@ func (s *Store) recover(db *pebble.DB) error {
 		}
 		replayed = append(replayed, p)
 	}
+	if err := s.checkEnds(db, replayed); err != nil {
+		return err
+	}
 	s.unsealed = replayed
 	s.written.Raise()
 	return s.log.prepareSpare()
+}
+
+// checkEnds notes a loss unless each open pack has been indexed as far as it was synced.
+func (s *Store) checkEnds(db *pebble.DB, replayed []*pack) error {
+	expected, _ := kv.Get(db, hasEndsKey) // the index reports its own damage
+	synced, known, err := s.ends.load(s.files)
+	if err != nil {
+		return err
+	} else if !known && expected != nil {
+		err = s.noteLoss(endsName)
+	}
+	found := map[uint64]uint32{}
+	for _, p := range replayed {
+		found[p.id] = p.size
+	}
+	for id, end := range synced {
+		if found[id] < end {
+			err = errors.Join(err, s.noteLoss(fmt.Sprintf(openName, id)))
+		}
+	}
+	if err == nil {
+		err = s.ends.reset(found)
+	}
+	if err != nil || expected != nil {
+		return err
+	}
+	return kv.Commit(db, pebble.Sync, noteEnds)
+}
+
+func noteEnds(batch *pebble.Batch) error {
+	return batch.Set(hasEndsKey, binary.BigEndian.AppendUint64(nil, 1), nil)
 }
 
 // replay indexes a pack's records, from the last that the index knows up to the first that is torn.
@@ -67,7 +95,7 @@ func (s *Store) replay(db *pebble.DB, p *pack) error {
 			}
 		}
 		if hasEntryFrom(file, p) {
-			if err := s.noteLoss(p.id); err != nil {
+			if err := s.noteLoss(fmt.Sprintf(openName, p.id)); err != nil {
 				return err
 			}
 		}
@@ -79,7 +107,7 @@ func (s *Store) replay(db *pebble.DB, p *pack) error {
 	})
 }
 
-// hasEntryFrom reports whether a record was written to its end, beyond what could be replayed. It may then have been synced.
+// hasEntryFrom reports whether a record was written to its end, beyond what could be replayed. It may then have been synced, by a release that kept no ends.
 func hasEntryFrom(file vfs.File, p *pack) bool {
 	info, err := file.Stat()
 	for offset := p.size; err == nil && int64(offset) < min(info.Size(), 2*maxPackSize); offset += blockSize {
@@ -90,19 +118,20 @@ func hasEntryFrom(file vfs.File, p *pack) bool {
 	return false
 }
 
-func (s *Store) noteLoss(pack uint64) error {
-	s.logger.Warn("this folder may lack its newest bids; any are to be restored from other relays", "pack", fmt.Sprintf(openName, pack))
+func (s *Store) noteLoss(file string) error {
+	s.logger.Warn("this folder may lack its newest bids; any are to be restored from other relays", "file", file)
+	s.noteDamage(0, math.MaxUint64)
 	return s.SetWholeFrom(refilling)
 }
 
-// checkpoint syncs the index, and then seals the packs that it no longer needs as its log.
+// checkpoint syncs the index, and then seals the packs that it no longer needs as its log. From then on only its tally shows a loss.
 func (s *Store) checkpoint() error {
 	s.sealing.Lock()
 	defer s.sealing.Unlock()
 	var packs []*pack
-	err := s.index.Write(func(db *pebble.DB) error {
+	err := s.index.Write(func(*pebble.DB) error {
 		packs, s.unsealed = slices.Concat(s.unsealed, s.log.takeClosed()), nil
-		return s.failOn(errors.Join(s.log.prepareSpare(), db.Set(nextPackKey, binary.BigEndian.AppendUint64(nil, s.log.spareID()), pebble.Sync)))
+		return s.failOn(errors.Join(s.log.prepareSpare(), s.index.CommitTallied(noteEnds)))
 	})
 	if err != nil || len(packs) == 0 {
 		return err
@@ -111,7 +140,9 @@ func (s *Store) checkpoint() error {
 		if len(s.unsealed) > 0 {
 			return nil // the index was reopened meanwhile, and has replayed them
 		}
-		if err := s.failOn(s.files.seal(packs)); err != nil {
+		if err := s.failOn(s.ends.forget(packs)); err != nil {
+			return err
+		} else if err := s.failOn(s.files.seal(packs)); err != nil {
 			return err
 		}
 		return kv.Commit(db, pebble.NoSync, func(batch *pebble.Batch) (err error) {

@@ -67,6 +67,7 @@ type Store struct {
 	reserve uint64
 
 	log    *log
+	ends   ends
 	index  *kv.DB
 	growth growth
 
@@ -114,9 +115,10 @@ func Open(dir string, options Options) (*Store, error) {
 		damaged:      wait.NewSignal(),
 	}
 	s.marker = s.files.PathJoin(dir, chainMarker(options.Network))
-	s.log = &log{files: s.files, out: newAppender()}
+	s.log = &log{files: s.files, ends: &s.ends, out: newAppender()}
 	if err := s.open(options); err != nil {
 		s.log.abandon()
+		s.ends.close()
 		return nil, fmt.Errorf("open the store in %s: %w", dir, err)
 	}
 	ctx, stop := context.WithCancel(context.Background())
@@ -192,7 +194,7 @@ func (s *Store) checkpointLoop(ctx context.Context) {
 func (s *Store) Close() error {
 	s.stop()
 	s.checkpoints.Wait()
-	s.SetBookmark(nextPack, 0)
+	defer s.ends.close()
 	defer s.log.abandon()
 	return s.index.Close()
 }

@@ -192,7 +192,25 @@ func TestWaitingPutsShareSyncs(t *testing.T) {
 			puts.Go(func() { assert.NoError(t, s.Put(b.Bid, b.Payload, noon)) })
 		}
 		puts.Wait()
-		assert.LessOrEqual(t, syncs.Load(), int32(4))
+		assert.LessOrEqual(t, syncs.Load(), int32(2*4), "a group syncs its pack and the ends")
+	})
+}
+
+func TestAPutWaitsForTheTimeOfOneSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var slow atomic.Bool
+		s := storetest.Open(t, store.Options{Fault: func() error {
+			if slow.Load() {
+				time.Sleep(time.Second)
+			}
+			return nil
+		}})
+		time.Sleep(2 * time.Second)
+		slow.Store(true)
+		defer slow.Store(false)
+		start := time.Now()
+		put(t, s, storetest.NewBuilder(1).Block(7))
+		assert.Equal(t, time.Second, time.Since(start))
 	})
 }
 
