@@ -264,5 +264,5 @@ func (a answer) requireRefusal(t testing.TB, cause auction.Code) {
 	require.Equal(t, cause, refusal.Reason, refusal.Message)
 	require.NotEqual(t, http.StatusOK, a.status)
 	require.Equal(t, a.status, refusal.Code)
-	require.Equal(t, cause == auction.Stored, refusal.Message == "")
+	require.Equal(t, cause == auction.Stored || cause == auction.Replaced, refusal.Message == "")
 }

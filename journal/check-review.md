@@ -565,4 +565,4 @@ No new test asserts nothing. The expected failures for A23, R13, S7, Y5, Y8 and 
 | The copies of the testers' cases | No assertion is looser. The copies of `grandine-forgotten` add mute nodes so that headers are served, and the one with two also checks that its fault happened. `full-start-unarchived` has more and larger bids, which lets a start free closed packs, and demands the start. Its original, with only open packs, is not replaced by it. The case of firm pledges in a stream has slower simulations, and the history's checker only prints more |
 
 Since that reading, what is left of A14, X11, K22, N20, X8, A20 and C7 is listed again, each with an expected failure. `nobodyMaySell` needs a story's word, and P7 names the passing over.
-Some seeds play level 6, the soak requires that no task is left, and `lopsided_test.go` excuses only the two refusals of an old date. Their number has no bound, and the TCP burst has no test yet.
+Some seeds play level 6, the soak requires that no task is left, and `lopsided_test.go` excuses only the two refusals of an old date. Their number has no bound. The TCP burst [has a test again](bugs/c7-false-outbid.md).

@@ -17,7 +17,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 - After `builders remove`, a builder can no longer lower a replaceable bid that is stored.
 - After a reorg that is undone, `bid_caps` may give the other branch's stake (`Accounts.latest`).
 - A proposer's contract that passes its payment on has no change of balance, so its block may pass as both bid types.
-- A gateway does not guard against a panic while it reads an HTTP body or codes an upload.
 - A Gloas block that a node has imported but withheld would count as public in a report for slashing.
 - A header request that waits for the tables asks again with its first date, which may by then be too old. That may explain the early Gloas refusals above.
 - Relays rely on three calls that the Beacon API has deprecated: the `head` event, v1 of `node/version`, and `GET blinded_blocks`. Lighthouse 9 sends `head` only as it imports a block.

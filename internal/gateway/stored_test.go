@@ -13,6 +13,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/gateway"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
+	"github.com/tollgate-relay/tollgate/internal/ingest/wholebody"
+	"github.com/tollgate-relay/tollgate/internal/web/webtest"
 )
 
 // problemsWhileStoring sends a replaceable bid every 60 ms to a relay that takes some time to store each.
@@ -50,7 +52,7 @@ func TestARelayThatKeepsBidsWaitingOutOfServiceHasStalled(t *testing.T) {
 	})
 }
 
-// rbuilder takes a 202 for success if it has no message, and has these words. It passes over one whose message they are.
+// rbuilder takes a 202 for success if it has no message, and has these words. As a message they would be false.
 func TestRbuilderTakesNoReplacementForAnError(t *testing.T) {
 	const belowFloor = "accepted bid below floor, skipped validation"
 	bubble.Test(t, func(t *testing.T) {
@@ -65,8 +67,19 @@ func TestRbuilderTakesNoReplacementForAnError(t *testing.T) {
 		for _, code := range []auction.Code{auction.Replaced, auction.NotNeeded} {
 			r.refuseWith(auction.Refuse(code, "not stored"))
 			reply := f.replace(t, r.network, 2)
-			reply.RequireRefusal(t, http.StatusAccepted, code)
-			require.Contains(t, string(reply.Body), `"message":"`+belowFloor+`"`)
+			require.Equal(t, http.StatusAccepted, reply.Status)
+			require.JSONEq(t, `{"code": 202, "reason": "`+string(code)+`",
+				"note": "not stored. Only for rbuilder, which needs these words to count no error: `+belowFloor+`"}`, string(reply.Body))
 		}
+	})
+}
+
+func TestARelayIsNotBlamedForABodyThatCannotBeRead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Electra))
+		f := startGateway(t, gateway.Config{}, r)
+		f.Post(t, wholebody.Path, webtest.SendSSZ, smallBid(r.network).SSZ()[:2000]).RequireRefusal(t, http.StatusBadRequest, auction.Malformed)
+		require.Positive(t, r.offers.Load())
+		require.Empty(t, f.problems())
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -141,7 +142,8 @@ func (s *stream) offer(bid builder.Bid, answered func(builder.Answer, error)) {
 	}
 	s.mu.Unlock()
 	hear := func(answer builder.Answer, err error) {
-		s.learn(refusalOf(answer, err), sent, bid.Sequence != 0)
+		_, unreadable := errors.AsType[*auction.Refusal](err)
+		s.learn(refusalOf(answer, err), sent, bid.Sequence != 0, unreadable || errors.Is(err, guard.ErrPanicked))
 		answered(answer, err)
 	}
 	if err := s.Send(bid, hear); err != nil {
@@ -155,7 +157,8 @@ func (s *stream) shortestRoundTrip() time.Duration {
 	return s.roundTrip
 }
 
-func (s *stream) learn(answer *auction.Refusal, sent time.Duration, replaceable bool) {
+// learn does not blame the relay for a bid whose body the gateway could not read.
+func (s *stream) learn(answer *auction.Refusal, sent time.Duration, replaceable, unread bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if replaceable {
@@ -165,7 +168,7 @@ func (s *stream) learn(answer *auction.Refusal, sent time.Duration, replaceable 
 	s.tempo.answered(now, answer.Code == builder.Saved || answer.Code.Replaces())
 	if answer.Code == builder.Saved || answer.Code == builder.Stored {
 		s.tempo.saved(now - sent)
-	} else if isPassing(answer) {
+	} else if isPassing(answer) && !unread {
 		s.refusal, s.refusedAt = answer, time.Now()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -33,7 +34,7 @@ func (g *Gateway) submitBlock(w http.ResponseWriter, r *http.Request) error {
 		g.metrics.answered(builder.Saved, start)
 		return nil
 	}
-	reply := reword(g.mux.ReplyTo(err))
+	reply := wholebody.RewordHTTP(g.mux.ReplyTo(err))
 	if reply.Reason == builder.Stored {
 		_, _ = b.pieces()
 	}
@@ -113,7 +114,10 @@ func (b *bid) read() {
 	ctx, cancel := context.WithTimeout(context.Background(), readLimit)
 	defer cancel()
 	b.gateway.metrics.read.Inc()
-	b.payload, b.err = b.Read(ctx, nil, nil, nil)
+	b.err = guard.Run(func() (err error) {
+		b.payload, err = b.Read(ctx, nil, nil, nil)
+		return err
+	})
 }
 
 func (b *bid) sendBlobsAhead() {

@@ -16,7 +16,7 @@ func (a *API) submitBlock(w http.ResponseWriter, r *http.Request) error {
 	body := web.NewBody(w, r, a.bidMemory)
 	defer body.Release()
 	if err := a.submit(r, body); err != nil {
-		a.mux.Refuse(body, wholebody.Reword(a.mux.ReplyTo(err)))
+		a.mux.Refuse(body, wholebody.RewordHTTP(a.mux.ReplyTo(err)))
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ type ErrorReply struct {
 	Reason  auction.Code `json:"reason"`
 	// BeatenOn is set if a bid that named no parent beacon root is outbid on this one.
 	BeatenOn string `json:"beaten_on,omitempty"`
-	// Note stands in for Message in an answer that is no refusal.
+	// Note explains an answer whose Message must be a fixed text, or absent.
 	Note string `json:"note,omitempty"`
 }
 

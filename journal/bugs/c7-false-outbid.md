@@ -44,3 +44,15 @@ The second let beaten bids take all of a stream's places, and a tester of it (a 
 A whole body keeps its connection for that long, and a builder that waits for each answer bids less often. A relay that has just been cut off answers `unavailable` after up to 1 s.
 On five running relays with the `default` scenario, in one run of each build, the p99 of all answers went from 199 to 206 ms.
 Under the full burst on 40, where 95% of the answers are `outbid`, it is [over its target](../cost-of-fixes.md#what-the-fixes-since-the-fourth-release-cost). This fix is the likely cause, though it was not timed alone there.
+
+**Sixth fix.** A second reader (a model) saw that such a `not_needed` still had the message of `outbid`, and over TCP no root. So did `replaced`, and a bid that had only waited behind replaceable ones. Now only `outbid` has it.
+rbuilder (6037fa72) goes on bidding after any of the wordings that we weighed:
+
+| An unread bid's 202 | What rbuilder does |
+|---|---|
+| A sentence of our own as `message` | Warns, and counts an error, for every beaten bid. That is [L11](l11-rbuilder-counts-errors.md) again |
+| No `message`, and a `note` that quotes "below floor" | Counts it as accepted. `replaced` and a bid that waited now get this, as they did replace earlier bids |
+| "payload attributes not (yet) known", and our sentence in `note` | Passes over it as not accepted. We chose this. The relay does not know the bid's attributes, and a builder that reads no further sends it again |
+
+rbuilder has no TCP client, so that answer is the sentence, with the root. `TestNoBidOfABurstOverTCPIsOutbidOnAnotherRoot` is back, with the relay's own reader, and fails without this fix.
+All 50 bids must still end in `unknown_parent`, though those past the relay's 4 MiB a second do so only when they are sent again.

@@ -9,3 +9,6 @@ A second answer to one request called a nil function. `/livez` took no lock, so 
 `/livez` fails once a look at the relay's status, which takes the locks that clients need, has lasted 10 s. It counts ticks, so a pause of the process does not fail it.
 
 **Tests.** `TestABidThatPanicsFailsAlone`, `TestARelayDoesNotGoOnAfterAPanicInItsProtocol`, `TestASecondAnswerIsDropped` and `TestAStuckRelayIsNotLive`.
+
+**Second fix.** A tester (a model) read that a gateway had no guard where it reads an HTTP body, early or for an upload, or where it codes one. The one read is now guarded. A coder that panics forgets its lists, and the payload goes as it is, which covers relays' coders too.
+The third path, the gateway's check of roots, had been deleted. `TestAPanicInTheReadOfABodyFailsOnlyThatBid` and `TestAPayloadWhoseCodingPanicsGoesAsItIs` fail without this.

@@ -7,7 +7,7 @@
 **Cause.** The gateway sends `stored` in the form of a refusal.
 
 **Fix.** rbuilder takes `{}` for success, but that has no `reason`. It also takes a 202 that has no `message` and quotes the text of `outbid`. So `stored` has a `note` that does.
-`replaced` and `not_needed` have that text as their message, which it passes over. Answers over TCP are as they were.
+`replaced` and `not_needed` had that text as their message, until [C7](c7-false-outbid.md) was fixed. Answers over TCP are as they were.
 
 **Cost.** A program that requires `message`, or searches the whole body for that text, must read `reason`. The end-to-end helper that required a message now requires that `stored` has none.
 

@@ -96,6 +96,10 @@ func (a Answer) Refusal() *auction.Refusal {
 			return &auction.Refusal{Code: code, Detail: a.Text}
 		}
 	}
+	if rest, unread := strings.CutPrefix(a.Text, wholebody.Unread); unread {
+		detail, _, _ := strings.Cut(rest, " [")
+		return &auction.Refusal{Code: auction.NotNeeded, Detail: detail}
+	}
 	return &auction.Refusal{Code: auction.Code(strings.TrimSuffix(a.Text[strings.LastIndex(a.Text, "[")+1:], "]")), Detail: a.Text}
 }
 

@@ -7,7 +7,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
@@ -168,31 +167,4 @@ func (b *Bid) stream(ctx context.Context, read func(io.Reader) error) error {
 		defer cancel()
 	}
 	return b.body.Stream(ctx, read)
-}
-
-// BelowFloor is what other relays tell a beaten bid.
-const BelowFloor = "accepted bid below floor, skipped validation"
-
-// Reword puts a refusal as builders expect. rbuilder goes by the text, and
-// on "submission for past slot" or any mention of "simulation failed" it stops
-// bidding for the slot at every relay, so no other cause may read like those.
-func Reword(e web.ErrorReply) web.ErrorReply {
-	const simulationFailed = "simulation failed"
-	switch e.Reason {
-	case auction.Outbid:
-		e.Message = BelowFloor
-	case auction.NotNeeded:
-		if e.BeatenOn != "" {
-			e.Message = BelowFloor
-		}
-	case auction.UnknownParent, auction.AbandonedParent:
-		e.Message = "payload attributes not (yet) known"
-	case auction.PastSlot:
-		e.Message = "submission for past slot"
-	case auction.SimulationFailed:
-		e.Message = simulationFailed + ": " + strings.TrimPrefix(e.Message, simulationFailed+": ")
-	default:
-		e.Message = strings.ReplaceAll(e.Message, simulationFailed, "simulation error")
-	}
-	return e
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/ingest/wholebody"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
 
@@ -122,7 +121,7 @@ func (r *reply) refusalUnless(wanted []int) error {
 
 // asOutbid holds a not_needed that names a root to the checker's rules for outbid, as its bid is on that root.
 func asOutbid(refusal *auction.Refusal) *auction.Refusal {
-	if _, named := refusal.BeatenOn(); named || refusal.Code == auction.NotNeeded && strings.HasPrefix(refusal.Detail, wholebody.BelowFloor) {
+	if _, named := refusal.BeatenOn(); named {
 		refusal.Code = auction.Outbid
 	}
 	return refusal

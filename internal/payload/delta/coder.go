@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -34,12 +35,21 @@ func (c *Coder) CodeAndBundle(slot auction.Slot, p payload.Payload, sent func(na
 	if len(p) < 2 || p.IsDelta() {
 		return p
 	}
-	return formOf(c.bundler.bundle(c.codeList(slot, p), sent), p)
+	c.try(func() { p = formOf(c.bundler.bundle(c.codeList(slot, p), sent), p) })
+	return p
 }
 
 // Code returns a delta that stands for p, or else p itself if that is about as good.
 func (c *Coder) Code(slot auction.Slot, p payload.Payload) payload.Payload {
-	return formOf(c.codeList(slot, p), p)
+	c.try(func() { p = formOf(c.codeList(slot, p), p) })
+	return p
+}
+
+// try forgets everything after a panic on a list's bytes. The payload can still go as it is.
+func (c *Coder) try(work func()) {
+	if guard.Run(func() error { work(); return nil }) != nil {
+		*c = Coder{}
+	}
 }
 
 func formOf(d payload.Delta, plain payload.Payload) payload.Payload {
@@ -83,19 +93,24 @@ func (c *Coder) Gains(slot auction.Slot, run []byte) bool {
 		return false
 	}
 	all, known := 0, 0
-	for _, key := range keysOf(run) {
-		if all++; c.memory.find(key) != nowhere {
-			known++
+	c.try(func() {
+		for _, key := range keysOf(run) {
+			if all++; c.memory.find(key) != nowhere {
+				known++
+			}
 		}
-	}
+	})
 	return known > 0 && known*worthwhile >= all
 }
 
 // Learn does the work that the last Code left for later. Call it once nothing waits for that payload, or the next will wait.
 func (c *Coder) Learn() {
-	if c.unlearned == nil {
-		return
+	if c.unlearned != nil {
+		c.try(c.learn)
 	}
+}
+
+func (c *Coder) learn() {
 	c.memory.prepare(len(c.list))
 	c.memory.forgetBeyond(payload.MaxSourceBytes(len(c.list)) - len(c.list))
 	first := c.memory.next()
