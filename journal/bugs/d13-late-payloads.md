@@ -36,3 +36,6 @@ With 1% or 3% of messages lost whole, one or three voters a region, and up to tw
 `TestOnlyAPublishedBlockIsRevealedAndNoneIsCalledRejected`, and the case `grandine-forgotten`.
 
 **Two vouchers were not enough.** A tester (a model) put them in one region, and cut that off as it published. The rest answered 503. No header is now served while any quorum lacks a voucher.
+
+**That rule stopped too much.** It counted a voter with no node as one with Grandine. A tester (a model) stopped one Lighthouse node of two, beside one Grandine, and every header was refused, though no minority of nodes may stop the network.
+Such voters now count only once no quorum has working nodes. A new row of `TestNoHeaderIsSignedThatCannotBeDelivered` failed before. The cost is that the limit's second failure may again come before the header.

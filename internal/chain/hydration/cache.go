@@ -24,8 +24,10 @@ const UnknownKey auction.Code = "unknown_key"
 type Cache struct {
 	generationBytes int
 
-	mu         sync.Mutex
+	mu sync.Mutex
+	// slot is the last bid's, and begun has the latest that have aged the cache.
 	slot       auction.Slot
+	begun      []auction.Slot
 	young, old map[name]entry
 	youngBytes int
 }
@@ -47,10 +49,7 @@ func NewCache(limit int) *Cache {
 func (c *Cache) Feed(b *Bid) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if b.Trace.Slot > c.slot || c.slot-b.Trace.Slot > 1 { // no trace has been checked, so the last slot may have been false
-		c.slot = b.Trace.Slot
-		c.age()
-	}
+	c.noteSlot(b.Trace.Slot)
 	for kind := range kinds {
 		for _, item := range b.lists[kind].fresh {
 			n := name{uint64(kind), kind.Key(item.Data)}
@@ -62,6 +61,16 @@ func (c *Cache) Feed(b *Bid) error {
 		}
 	}
 	return c.resolve(b, func(Kind, payload.Piece) {})
+}
+
+// noteSlot ages the cache once for each slot that begins. No trace has been checked, so any may name a far slot or an old one.
+func (c *Cache) noteSlot(slot auction.Slot) {
+	const remembered = 64
+	if slot > c.slot && !slices.Contains(c.begun, slot) {
+		c.begun = append(c.begun[max(0, len(c.begun)-remembered):], slot)
+		c.age()
+	}
+	c.slot = slot
 }
 
 // Pieces makes a bid that has been fed whole. Until then the bid holds only its keys, so many may wait in little memory.

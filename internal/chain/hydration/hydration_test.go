@@ -211,3 +211,16 @@ func TestAFarSlotDoesNotKeepAKeyInDispute(t *testing.T) {
 	}
 	require.NoError(t, err)
 }
+
+func TestBidsForOldSlotsAgeNothing(t *testing.T) {
+	cache, current := hydration.NewCache(1<<24), new(hydrationtest.Sender)
+	for _, slot := range []auction.Slot{6, 7, 8, 9, 7, 9, 2, 9, 6, 7, 8, 9} {
+		sender := current
+		if slot != 9 {
+			sender = new(hydrationtest.Sender)
+		}
+		bid := newBid(eth.Fulu, slot, 1, ethtest.NewBody(eth.Fulu, uint64(slot), 2000, 0))
+		_, err := hydrate(cache, eth.Fulu, hydration.V1, dehydrate(sender, hydration.V1, bid))
+		require.NoError(t, err)
+	}
+}

@@ -40,7 +40,6 @@ func (d *Deliverer) WhyNotDeliver(slot auction.Slot) *auction.Refusal {
 func (d *Deliverer) lacksVouchers() bool {
 	unvouching := func(id roster.RelayID) bool { return d.Peers.Able(id, message.Publishes|message.Unvouching, d.Now) }
 	needed := d.node.FeedConnected() && !d.node.FeedVouches() || slices.ContainsFunc(d.Roster.AllVoters(), unvouching)
-	return needed && d.Roster.IsQuorum(func(id roster.RelayID) bool {
-		return unvouching(id) || d.Peers.Able(id, message.Answers, d.Now) && !d.Peers.Able(id, message.Publishes, d.Now)
-	})
+	publishes := func(id roster.RelayID) bool { return d.Peers.Able(id, message.Publishes, d.Now) }
+	return needed && (d.Roster.IsQuorum(unvouching) || !d.Roster.IsQuorum(publishes))
 }

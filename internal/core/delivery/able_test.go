@@ -34,6 +34,8 @@ func TestNoHeaderIsSignedThatCannotBeDelivered(t *testing.T) {
 		{[]message.Abilities{sound, keyless, keyless}, true, false},
 		{[]message.Abilities{sound, keyless, down}, true, false},
 		{[]message.Abilities{grandine, sound, sound}, true, true},
+		{[]message.Abilities{grandine, sound, down | message.Answers}, true, true},
+		{[]message.Abilities{grandine, down, down}, false, false},
 		{[]message.Abilities{grandine, grandine, sound}, false, true},
 		{[]message.Abilities{grandine, grandine, down}, false, true},
 		{[]message.Abilities{down, down, down}, false, false},
