@@ -134,6 +134,24 @@ func TestThePageHoldsItsStateWhileARelayIsReadyOnlyNowAndThen(t *testing.T) {
 	require.NoError(t, visit(t, chromium, relay.URL, "steady=body:has(#state.bad):has(#problems .bad)").Run())
 }
 
+func TestThePageDoesNotCallARelaySilentBesideItsAnswer(t *testing.T) {
+	chromium := findChromium(t)
+	sideBySide(t)
+	mux := http.NewServeMux()
+	mux.Handle("/", live.Files())
+	mux.HandleFunc("/status", func(w http.ResponseWriter, r *http.Request) {
+		// A browser gets answers for two seconds after each empty one.
+		if _, err := r.Cookie("failed"); err != nil {
+			http.SetCookie(w, &http.Cookie{Name: "failed", MaxAge: 2, Value: "yes"})
+			return
+		}
+		status.WriteJSON(w, status.Status{Ready: true, Problems: status.Health{}})
+	})
+	relay := httptest.NewServer(mux)
+	defer relay.Close()
+	require.NoError(t, visit(t, chromium, relay.URL, "logs=SyntaxError: Unexpected end of JSON input", "#state.good").Run())
+}
+
 func TestThePageShowsWhatWasSoldAndWarnsOfACutTowardsItsRelay(t *testing.T) {
 	chromium := findChromium(t)
 	sideBySide(t)
@@ -156,7 +174,7 @@ func TestThePageShowsWhatWasSoldAndWarnsOfACutTowardsItsRelay(t *testing.T) {
 			"climbs": []object{
 				{"slot": 1, "parent": "0x01", "steps": [][]int{}},
 				{"slot": 2, "parent": "0x02", "steps": [][]int{{23000, 5}, {24500, 6}}},
-				{"slot": 3, "parent": "0x03", "steps": [][]int{{35000, 7}}},
+				{"slot": 3, "parent": "0x03", "steps": [][]int{{35000, 7}}, "abandoned": 39000},
 			},
 			"winners": []object{{"slot": 2, "block": "0x03", "builder": "acme", "ether": 5, "num_tx": 1}},
 			"looks":   []object{{"relay": "bo", "region": "there", "regions": regions(true)}},
@@ -167,5 +185,6 @@ func TestThePageShowsWhatWasSoldAndWarnsOfACutTowardsItsRelay(t *testing.T) {
 	server := httptest.NewServer(mux)
 	defer server.Close()
 	require.NoError(t, visit(t, chromium, server.URL, "#past figure:has-text('slot 1'):has-text('no bid seen')",
-		"#past figure:has-text('slot 2'):has-text('5.000 ETH')", "#links .bad", "steady=#state.warn").Run())
+		"#past figure:has-text('slot 2'):has-text('5.000 ETH')", "#past figure:has-text('slot 3'):has-text('best 7.000 ETH')",
+		"#links .bad", "steady=#state.warn").Run())
 }

@@ -1,13 +1,14 @@
 // Takes some steps through a site in Chromium, on a desktop's screen and on a phone's. A step is a selector to
 // wait for, `steady=SELECTOR` for one that must then stay, or `click=SELECTOR`.
 // Before each click and at the end it saves a screenshot, and checks that the page can be read.
-// It also fails if the page logs an error or asks another origin for anything.
+// It also fails if the page logs an error that no step `logs=TEXT` names, or asks another origin for anything.
 //
 //   node visit.js CHROMIUM URL FOLDER STEP...
 
 import { chromium } from "playwright-core";
 
-const [executablePath, url, folder, ...steps] = process.argv.slice(2);
+const [executablePath, url, folder, ...orders] = process.argv.slice(2);
+const steps = orders.filter((order) => !order.startsWith("logs="));
 const STEADY_MS = 6000;
 const screens = {
   desktop: { viewport: { width: 1400, height: 900 } },
@@ -53,7 +54,7 @@ function illegible(screenWidth) {
 async function visit(page, screen, width) {
   page.setDefaultTimeout(90_000);
   page.on("pageerror", (error) => problems.push(error.message));
-  page.on("console", (message) => ["error", "warning"].includes(message.type()) && problems.push(message.text()));
+  page.on("console", (message) => ["error", "warning"].includes(message.type()) && !orders.includes(`logs=${message.text()}`) && problems.push(message.text()));
   page.on("request", (request) => request.url().startsWith(url) || problems.push(`asked for ${request.url()}`));
   let shots = 0;
   const inspect = async () => {

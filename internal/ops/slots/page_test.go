@@ -92,3 +92,9 @@ func TestEachClientGetsItsOwnFormAndTextStaysText(t *testing.T) {
 		require.Regexp(t, c.want, response.Body.String())
 	}
 }
+
+func TestAValueIsRoundedAsOnTheLivePage(t *testing.T) {
+	for wei, want := range map[uint64]string{57_138e12: "0.05714 ETH", 999_999e12: "1 ETH", 10e18: "10 ETH", 1e12: "0.000001 ETH"} {
+		require.Equal(t, want, roughEther(Wei(auction.Wei(wei))))
+	}
+}

@@ -3,6 +3,7 @@ package slots
 import (
 	"cmp"
 	"fmt"
+	"math/big"
 	"slices"
 	"strings"
 	"time"
@@ -259,10 +260,10 @@ func short(hash common.Hash) string { return fmt.Sprintf("%#x…", hash[:5]) }
 
 func ether(wei Wei) string { return config.Ether(wei).String() + " ETH" }
 
-// roughEther keeps five decimals, unless that would leave nothing.
+// roughEther rounds to five decimals, unless that would leave nothing.
 func roughEther(wei Wei) string {
-	whole, fraction, _ := strings.Cut(config.Ether(wei).String(), ".")
-	if rough := strings.TrimSuffix(whole+"."+strings.TrimRight(fraction[:min(len(fraction), 5)], "0"), "."); rough != "0" {
+	rounded := new(big.Rat).SetFrac(auction.Value(wei).Big(), big.NewInt(1e18)).FloatString(5)
+	if rough := strings.TrimSuffix(strings.TrimRight(rounded, "0"), "."); rough != "0" {
 		return rough + " ETH"
 	}
 	return ether(wei)

@@ -11,6 +11,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
+const everyBidRefused = "every bid was refused: "
+
 // unsigned judges a slot for which no signed block came.
 func (s *Story) unsigned() (Outcome, string) {
 	headers := s.headers()
@@ -19,7 +21,7 @@ func (s *Story) unsigned() (Outcome, string) {
 	outage := s.whyBidsFailed()
 	switch {
 	case outage != "" && !isServed && (isAnswered || len(headers) == 0):
-		return Refused, "every bid was refused: " + outage + s.slowDisk()
+		return Refused, everyBidRefused + outage + s.slowDisk()
 	case len(headers) == 0:
 		return Unsold, "nobody asked for a header"
 	case isServed && s.builtOn(served.item.Block):
@@ -37,7 +39,10 @@ func (s *Story) unsigned() (Outcome, string) {
 	case isAnswered:
 		return Unsold, "there was no bid to serve" + s.whyNoBid() + s.slowDisk()
 	case code == auction.TooLate:
-		return Refused, "the proposer was late: " + cause
+		cause = "the proposer was late: " + cause
+	}
+	if outage != "" {
+		cause = everyBidRefused + outage + ", and " + cause
 	}
 	return Refused, cause
 }

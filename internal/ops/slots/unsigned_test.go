@@ -36,3 +36,10 @@ func TestSlowDisksAreNamedWhenEveryBidIsRefused(t *testing.T) {
 	r.update(slot, func(record *Record, _ status.Millis) { record.tally("bid", unavailable) })
 	require.Regexp(t, "^every bid was refused: .*disk_slow", tell(t, r).Cause)
 }
+
+func TestALateProposerHidesNoFailureOfEveryBid(t *testing.T) {
+	r := newRelay()
+	r.HeaderAnswered(t.Context(), slot, auction.Rank{}, tooLate)
+	r.BidAnswered(key, ours.Rank, unavailable)
+	require.Regexp(t, "^every bid was refused: a answered unavailable.*, and the proposer was late", tell(t, r).Cause)
+}

@@ -110,11 +110,13 @@ export function pastAuctions(scene) {
   const slots = new Set(scene.climbs.map((climb) => climb.slot).filter((slot) => slot <= scene.closed));
   return [...slots].slice(-PAST_SLOTS).map((slot) => {
     const climbs = climbsOf(scene, slot);
-    const leader = standing(climbs);
+    // A parent can be abandoned after its auction has closed.
+    const withBids = climbs.filter((climb) => climb.steps.length > 0);
+    const leader = standing(withBids) ?? withBids.at(-1);
     const reorg = climbs.some((climb) => climb.abandoned) ? html("span", { class: "bad" }, "reorg") : "";
     // The last leader may have come after the sale, and a relay that was down or cut off saw no bids.
     const sale = scene.winners?.find((winner) => winner.slot === slot);
-    const value = sale ? ether(sale.ether) : leader?.steps.length ? `best ${ether(best(leader))}` : "no bid seen";
+    const value = sale ? ether(sale.ether) : leader ? `best ${ether(best(leader))}` : "no bid seen";
     return html("figure", {},
       html("figcaption", {}, slotLink(slot, `slot ${slot}`), reorg, value),
       chart(scene, slot, SMALL));

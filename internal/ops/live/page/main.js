@@ -17,7 +17,7 @@ async function get(path) {
   return response.json();
 }
 
-/** The header's states, gravest first. It shows the gravest that has lately held. */
+/** The header's states, gravest first. It shows the gravest that has lately held, but an answer ends silence at once. */
 const STATES = {
   silent: ["The relay does not answer", "bad"],
   unready: ["Not ready", "bad"],
@@ -32,7 +32,7 @@ const holdProblems = holder();
 
 /** @type {(now: string[]) => void} */
 function showState(now) {
-  const lately = holdStates([[now[0], now]]);
+  const lately = holdStates([[now[0], now]]).filter((state) => state === now || state !== STATES.silent);
   const [text, tone] = Object.values(STATES).find((state) => lately.includes(state)) ?? now;
   const state = part("state");
   // A screen reader announces each change.
