@@ -30,7 +30,7 @@ func (m *Machine) Progress(now time.Duration) Progress {
 		pending += max(1, p.left-p.copied, p.copies)
 	}
 	needed := m.past.Untraced
-	if needed {
+	if needed || m.mayPassOverWaiting(now) {
 		pending++
 	}
 	for id, p := range m.peers {
@@ -52,9 +52,6 @@ func (m *Machine) Progress(now time.Duration) Progress {
 	}
 	return Progress{Pending: pending, CaughtUp: !m.behind, Resumed: m.resumed, Whole: whole, AwaitsLeaver: m.past.Untraced || slices.ContainsFunc(m.past.Former, m.needs)}
 }
-
-// Votes reports whether audits may give this relay copies.
-func (m *Machine) Votes() bool { return m.votes() }
 
 // Mark returns what the disk should keep for the next run's Config.
 func (m *Machine) Mark() uint64 { return m.mark }

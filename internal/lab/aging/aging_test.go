@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/timetable"
 	"github.com/tollgate-relay/tollgate/internal/payload/archive"
@@ -34,6 +35,7 @@ type world struct {
 	*testing.T
 	// plot picks the faults, and dice all that their timing may change.
 	plot, dice *rand.Rand
+	level      level.Level
 	began      time.Time
 	links      *replicatedtest.Network
 	voters     []*voter
@@ -49,10 +51,15 @@ type world struct {
 	archived      map[*auction.Bid]bool
 }
 
-func TestOldBidsAndTheirTracesOutlastFaults(t *testing.T) {
+func TestOldBidsAndTheirTracesOutlastFaults(t *testing.T) { playSeeds(t, level.Newest) }
+
+func TestOldBidsAndTheirTracesOutlastFaultsAtLevel6(t *testing.T) { playSeeds(t, level.First) }
+
+func playSeeds(t *testing.T, at level.Level) {
+	t.Parallel()
 	for seed := range *seeds {
 		bubble.Run(t, fmt.Sprint(seed), func(t *testing.T) {
-			w := newWorld(t, seed)
+			w := newWorld(t, seed, at)
 			for range faults {
 				w.trade(w.plot.IntN(5))
 				w.strike(w.voters[w.plot.IntN(len(w.voters))])
@@ -66,14 +73,14 @@ func TestOldBidsAndTheirTracesOutlastFaults(t *testing.T) {
 	}
 }
 
-func newWorld(t *testing.T, seed uint64) *world {
+func newWorld(t *testing.T, seed uint64, at level.Level) *world {
 	var members []roster.Member
 	for id, region := range [][]roster.Region{{0, 1, 2}, {0, 1, 2, 3, 4}, {0, 0, 0, 1, 2}}[seed%3] {
 		members = append(members, roster.Member{ID: roster.RelayID(id), Region: region, Voter: true})
 	}
 	shared := archive.Folder(t.TempDir())
 	w := &world{
-		T: t, plot: rand.New(rand.NewPCG(seed, 0)), dice: rand.New(rand.NewPCG(seed, 1)), began: time.Now(), links: replicatedtest.New(t, members),
+		T: t, level: at, plot: rand.New(rand.NewPCG(seed, 0)), dice: rand.New(rand.NewPCG(seed, 1)), began: time.Now(), links: replicatedtest.New(t, members),
 		retention: 2 * slotTime, traceSlots: auction.Slot(seed % 2 * 900), archives: seed/2%2 == 0, archive: archive.NewReader(shared, [32]byte{}),
 		acked: map[auction.Slot][]*auction.Bid{}, archived: map[*auction.Bid]bool{},
 	}

@@ -3,7 +3,6 @@ package repairer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -17,7 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -27,6 +26,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload/archive"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
 type fullShelf struct {
@@ -140,8 +140,8 @@ func TestAVoterWithNothingToArchiveDisownsNoSlotThatWaits(t *testing.T) {
 }
 
 func TestAVoterWhoseUploadsAreAheadDisownsNoSlotThatWaits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		require.EqualValues(t, 9, disownedBeside(t, level.Mended, storetest.NewBuilder(2).Block(30)))
+	atEachLevel(t, func(t *testing.T, at level.Level) {
+		require.EqualValues(t, 9, disownedBeside(t, at, storetest.NewBuilder(2).Block(30)))
 	})
 }
 
@@ -192,12 +192,59 @@ func TestRetentionDoesWithoutAVoterUntilItReturnsWithALastCopy(t *testing.T) {
 	})
 }
 
-func TestAVoterWhoseUploadsAreAheadDisownsNoSlotThatWaitsAtLevel6(t *testing.T) {
-	var breach error
-	synctest.Test(t, func(t *testing.T) {
-		if disownedBeside(t, level.First, storetest.NewBuilder(2).Block(30)) > 10 {
-			breach = errors.New("a slot that waits for an archive is disowned")
+// actAsEarlier has a relay take a poll for a plain query, as v0.6.0 does.
+func (r *relay) actAsEarlier() {
+	r.Handle(transport.Repair, func(from roster.RelayID, data []byte) {
+		var msg message
+		if codec.Unmarshal(data, &msg) == nil && msg.Audit != nil {
+			if assert.Nil(r.cluster.t, msg.Audit.Poll); msg.Audit.Query != nil {
+				msg.Audit.Query.Enough = max(msg.Audit.Query.Enough, 1)
+			}
+			data = codec.Marshal(&msg)
 		}
+		r.receive(from, data)
 	})
-	knownbug.Expect(t, "A14", breach)
+}
+
+func TestRepairIsPendingWhileVotersOfV060DisownABidThatWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, b, shelf := (&cluster{t: t, level: level.First}).fill(0), storetest.NewBuilder(1).Block(10), &fullShelf{Shelf: archive.Folder(t.TempDir())}
+		for _, r := range c.relays[:2] {
+			r.actAsEarlier()
+			r.disk.Disown(50)
+		}
+		c.later.Store(5)
+		last := c.relays[2]
+		require.NoError(t, last.disk.Put(b.Bid, b.Payload, noon))
+		last.retain(t, shelf)
+		time.Sleep(20 * time.Second)
+		require.Positive(t, last.Pending())
+		shelf.mended.Store(true)
+		c.settle()
+		time.Sleep(5 * time.Second)
+		require.EqualValues(t, 49, last.disk.KeepsFrom())
+
+		require.NoError(t, c.relays[0].Doubt())
+		for range 10 {
+			time.Sleep(time.Second)
+			c.relays[0].Progress()
+		}
+		require.Zero(t, c.relays[0].Pending())
+		require.Positive(t, last.Pending(), "it is too soon to tell what that refill left out")
+	})
+}
+
+func TestAVoterNotesALapseOnlyOfBidsThatItCouldNotPassOn(t *testing.T) {
+	for expiring, lapsed := range map[int]uint64{1: 0, 2: 50} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 2)
+			for c.relays[0].disk.KeepsFrom() < 50 {
+				for _, r := range c.relays[:expiring] {
+					require.NoError(t, r.Expire(50))
+				}
+				time.Sleep(250 * time.Millisecond)
+			}
+			require.Equal(t, lapsed, c.relays[0].disk.Bookmark(store.Lapsed))
+		})
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 )
@@ -25,12 +24,15 @@ func (r *Repairer) Expire(before auction.Slot) error {
 	if r.config.Archive != nil {
 		before = r.archived(before)
 	}
-	disk, audited := r.config.Store, before
+	disk := r.config.Store
+	var audited, passedOver auction.Slot
 	disk.Disown(before)
 	r.step(func(m *repair.Machine, _ time.Duration) {
 		r.noteLosses(m)
-		audited = min(before, m.AuditedBelow())
+		audited, passedOver = min(before, m.AuditedBelow()), m.PassedOver()
 	})
+	// Bids that go without having been passed on must leave word of that. No other voter may be left that knows.
+	disk.RaiseBookmark(store.Lapsed, min(audited, passedOver))
 	if audited == before && before > 0 {
 		r.keptUpAt = time.Now()
 	}
@@ -58,15 +60,12 @@ func (r *Repairer) delete(before auction.Slot) error {
 
 func (r *Repairer) archived(before auction.Slot) auction.Slot {
 	end := r.config.Archive.Secure(before + 1) // an inventory disowns one more slot than has expired
-	if r.config.Level() < level.Mended {
-		return r.guessArchived(max(end, 1) - 1)
-	}
 	r.step(func(m *repair.Machine, now time.Duration) {
 		if r.noteLosses(m); m.TakeBack() {
 			r.config.Store.Reown() // a guess, or a start on a full disk, may also have gone too far
 			r.noteLosses(m)
 		}
-		end = m.Cleared(now, end)
+		end = m.Cleared(now, end, r.config.Level())
 	})
 	return max(end, 1) - 1
 }
@@ -77,28 +76,4 @@ func (r *Repairer) answerPoll(before auction.Slot) (below auction.Slot, doubtful
 		below = r.config.Archive.Show(before)
 	}
 	return below, r.config.MayBePutBack != nil && r.config.MayBePutBack()
-}
-
-// guessArchived goes by this disk alone, since v0.6.0 answers no poll. Its lack of bids to archive
-// must not be why a slot expires. A disk that takes no more bids waits for no refill, but goes no further than it must.
-func (r *Repairer) guessArchived(before auction.Slot) auction.Slot {
-	var votes, whole bool
-	r.step(func(m *repair.Machine, now time.Duration) {
-		r.noteLosses(m)
-		votes, whole = m.Votes(), m.Progress(now).Whole
-	})
-	disk := r.config.Store
-	full := !disk.Writable()
-	switch {
-	case !whole && !full:
-		return 0
-	case full || !votes: // it may get room, or a seat
-		refs, _, _ := disk.Refs(0, before, 1)
-		if len(refs) == 0 {
-			return 0
-		}
-		before = min(before, refs[0].Slot+1)
-	}
-	// Only a later upload shows that the archive worked when others had bids for it.
-	return min(before, auction.Slot(disk.Bookmark(store.WitnessSlot))+1)
 }

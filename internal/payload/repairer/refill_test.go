@@ -180,7 +180,9 @@ func TestASlotOfSeveralParcelsIsRestored(t *testing.T) {
 // No run lasts long enough to scrub its way from the newest slot to the oldest.
 func TestAFlippedBitInAProvedRangeIsMendedDespiteRestarts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := (&cluster{t: t, later: 1000}).fill(0)
+		c := &cluster{t: t}
+		c.later.Store(1000)
+		c.fill(0)
 		c.save(3*recentSlots, 8000, 0, 1)
 		files, folder := c.relays[0].files, storetest.Dir+"/packs/0/"
 		c.restart(c.relays[2], c.relays[2].files)

@@ -250,7 +250,9 @@ func (r *Repairer) tickLoop(ctx context.Context) {
 		r.apply(func(m *repair.Machine, now time.Duration) {
 			r.noteLosses(m)
 			m.Closed(now, closed)
-			m.Tick(now)
+			if m.Tick(now); r.config.Archive != nil {
+				m.WatchEarlier(now, r.config.Level())
+			}
 			sleep = m.NextWake() - now
 		})
 		if err := r.recordRefill(); err != nil {

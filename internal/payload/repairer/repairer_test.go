@@ -33,7 +33,7 @@ type cluster struct {
 	handlers sync.Map
 	blocks   []storetest.Block
 	// later is added to the last closed slot.
-	later auction.Slot
+	later atomic.Uint64
 	level level.Level
 	// linkBits is the speed at which each relay can send, and sent the bytes between them.
 	linkBits int64
@@ -142,7 +142,7 @@ func (c *cluster) startWith(id roster.RelayID, files vfs.FS, opened func()) {
 	}
 	r := &relay{cluster: c, id: id, files: files, disk: storetest.Open(c.t, store.Options{FS: files})}
 	opened()
-	r.Repairer = New(Config{Self: id, Term: repair.Term{Roster: c.roster}, Network: r, Store: r.disk, Closed: func() auction.Slot { return lastClosed() + c.later }, MayBePutBack: r.mayBePutBack.Load, LinkBitsPerSecond: c.linkBits})
+	r.Repairer = New(Config{Self: id, Term: repair.Term{Roster: c.roster}, Network: r, Store: r.disk, Closed: func() auction.Slot { return lastClosed() + auction.Slot(c.later.Load()) }, MayBePutBack: r.mayBePutBack.Load, LinkBitsPerSecond: c.linkBits})
 	if !intact {
 		require.NoError(c.t, r.Doubt())
 	}

@@ -224,7 +224,8 @@ func (s *Store) DeleteBefore(slot auction.Slot) error {
 	s.log.trim(slot)
 	<-s.writer
 	// The packs go even if the index takes no writes, since a full disk may be why.
-	err := s.index.Write(func(db *pebble.DB) error { return s.deleteEntriesBefore(db, slot) })
+	err := s.checkpoint() // an excision could outlast the bookmarks that explain it
+	err = errors.Join(err, s.index.Write(func(db *pebble.DB) error { return s.deleteEntriesBefore(db, slot) }))
 	if err := errors.Join(err, s.checkpoint(), s.files.deleteBefore(slot)); err != nil {
 		return err
 	}

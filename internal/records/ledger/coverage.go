@@ -34,7 +34,7 @@ func (l *Ledger) holdingFor(q Query) (h holding) {
 		h.Refilled = l.config.Store.WholeFrom() >= view.From
 	}
 	h.Untraced = h.Untraced || !l.delivered.IsSure()
-	h.Partial = q.Oldest < max(l.firstSlot, view.From) && !l.hasAllBids()
+	h.Partial = q.Oldest < max(l.firstSlot, view.From) && (!l.hasAllBids() || l.mayHaveMissed())
 	h.Lost = h.Partial && l.config.Refilling != nil && l.config.Refilling()
 	// A full disk deletes bids before others have enough copies, and their rows go with them.
 	if disk := l.config.Store; disk.WholeFrom() == repair.Refilling && q.Oldest < max(l.firstSlot, disk.VouchesFrom()) {

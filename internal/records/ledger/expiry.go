@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -13,23 +12,21 @@ import (
 type expiry struct {
 	Below   auction.Slot
 	Tenures []tenure
-	// Lapsed is how far it knows the network's bids to have expired.
-	Lapsed auction.Slot `level:"7"`
 }
 
 // expiryFor must follow the reading of the rows, which may be removed at any time.
 func (l *Ledger) expiryFor(q Query) (expiry, error) {
 	below := max(l.config.Store.ExpiredBelow(), l.missedBelow())
-	var lapsed auction.Slot
-	if l.config.Level != nil && l.config.Level() >= level.Mended {
-		lapsed = l.lapsedBelow()
+	var lapsed []tenure
+	if q.Newest == 0 {
+		lapsed = l.lapseAsTenure()
 	}
 	if q.Kind != Received || q.Oldest >= below {
-		return expiry{Lapsed: lapsed}, nil
+		return expiry{Tenures: lapsed}, nil
 	}
 	t, _, err := l.readTenures()
 	t.clip(q.Oldest, min(t.Retired, min(q.Newest, below)+1))
-	return expiry{below, append(t.List, clipped(t.Firsthand, q.Oldest, min(q.Newest, below)+1)...), lapsed}, err
+	return expiry{below, slices.Concat(t.List, clipped(t.Firsthand, q.Oldest, min(q.Newest, below)+1), lapsed)}, err
 }
 
 var errExpired = auction.Refuse(auction.Expired, "this slot is past the retention period, and its bids can no longer all be listed")

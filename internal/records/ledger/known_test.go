@@ -4,8 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 )
 
@@ -22,14 +20,4 @@ func TestADemotedVotersBidsAreNotDenied(t *testing.T) {
 	n := aging{newNetwork(t), t, 0}
 	n.bid(950, 0, 10, follower)
 	knownbug.Expect(t, "X8", n.emptyListFor950())
-}
-
-func TestAVoterThatWasAwayVouchesForNoSlotThatExpiredJustBeforeAWipe(t *testing.T) {
-	n := aging{newNetwork(t), t, 0}
-	n.bid(950, 0, 10, 0, 1)
-	for _, r := range n.relays[:2] {
-		require.NoError(t, r.config.Store.DeleteBefore(951))
-	}
-	n.wipeInTurn(0)
-	knownbug.Expect(t, "A20", n.emptyListFor950())
 }

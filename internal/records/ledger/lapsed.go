@@ -10,10 +10,24 @@ import (
 )
 
 // A slot has lapsed once the voters that have not deleted it are no quorum. That stays true, but wipes can hide it,
-// since an empty disk has deleted nothing. So a relay looks each time that it deletes, keeps the highest slot that it finds or hears of, and passes that on.
+// since an empty disk has deleted nothing. So a holder notes it before it deletes: see Repairer.Expire.
+// Each relay also looks each time that it deletes, keeps the highest slot that it finds or hears of, and passes that on.
 
 func (l *Ledger) lapsedBelow() auction.Slot {
 	return auction.Slot(l.config.Store.Bookmark(store.Lapsed))
+}
+
+// lapseAsTenure has no slots or voters, so that v0.6.0 passes over it.
+func (l *Ledger) lapseAsTenure() []tenure {
+	below := l.lapsedBelow()
+	return []tenure{{First: below, End: below}}
+}
+
+func (e expiry) lapsed() auction.Slot {
+	if last := len(e.Tenures) - 1; last >= 0 && len(e.Tenures[last].Voters) == 0 {
+		return e.Tenures[last].End
+	}
+	return 0
 }
 
 // HasLapsed asks the voters whether a slot's bids may have expired. It fails if some must answer, and do not.
@@ -49,7 +63,7 @@ func (l *Ledger) noteLapsed(members *roster.Roster, said map[roster.RelayID]hold
 	var below auction.Slot
 	for _, h := range said {
 		keeps := func(id roster.RelayID) bool { return said[id].Expiry.Below < h.Expiry.Below }
-		if below = max(below, h.Expiry.Lapsed); !members.IsQuorum(keeps) {
+		if below = max(below, h.Expiry.lapsed()); !members.IsQuorum(keeps) {
 			below = max(below, h.Expiry.Below)
 		}
 	}

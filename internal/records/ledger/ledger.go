@@ -76,6 +76,8 @@ type Ledger struct {
 	indexing sync.Mutex
 	// reviewing is held for each change to the tenures.
 	reviewing sync.Mutex
+	// unaware is set until a disk that has just been refilled has heard what lapsed before that.
+	unaware atomic.Bool
 	// mended is the footing on which no list was last found to need mending.
 	mended atomic.Pointer[footing]
 

@@ -26,6 +26,7 @@ type deletions struct {
 
 func (l *Ledger) watchMissed(ctx context.Context) {
 	var heard deletions
+	l.unaware.Store(true)
 	for more := true; more; more = wait.For(ctx, closePoll/2) {
 		l.learnMissed(ctx, &heard)
 	}
@@ -67,6 +68,21 @@ func (l *Ledger) learnMissed(ctx context.Context, heard *deletions) {
 	if all {
 		disk.SetBookmark(store.MissedAt, uint64(filled)+1)
 	}
+	if heard.suffice(view.Roster, l.config.Group.Gone()) {
+		l.unaware.Store(false)
+	}
+}
+
+// suffice reports whether one of any bid's holders has answered, or else all who still can.
+func (d *deletions) suffice(members *roster.Roster, gone []roster.RelayID) bool {
+	answered := func(id roster.RelayID) bool { _, said := d.said[id]; return said }
+	return members.KeepsACopy(func(id roster.RelayID) bool { return answered(id) && !d.said[id].Lost }) ||
+		!slices.ContainsFunc(members.AllVoters(), func(id roster.RelayID) bool { return !answered(id) && !slices.Contains(gone, id) })
+}
+
+// mayHaveMissed is true from a refill until the voters that it relied on have said what they had deleted.
+func (l *Ledger) mayHaveMissed() bool {
+	return l.unaware.Load() && l.isJustFilled() && l.config.Store.WholeFrom() >= l.delivered.View().From
 }
 
 // askDeletions adds the voters that are missing from said, and reports whether all of them answered.

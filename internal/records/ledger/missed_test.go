@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -116,4 +117,18 @@ func TestOneVotersRetentionHasNotLapsedWhileTheOthersAreChecked(t *testing.T) {
 		r.learnMissed(t.Context(), new(deletions))
 	}
 	require.Equal(t, []int64{10}, n.find(Received, inSlot(950)))
+}
+
+func TestARefilledVoterVouchesForNoOldSlotUntilItHasHeardWhatLapsed(t *testing.T) {
+	n := expireWithoutRelay2(t)
+	n.wipe(0, 1060)
+	n.links.SetDown(true, 1)
+	once, stop := context.WithCancel(t.Context())
+	stop()
+	n.relays[0].watchMissed(once)
+	n.requireRefused(auction.Unavailable, inSlot(950))
+	n.links.SetDown(false, 1)
+	n.relays[0].learnMissed(t.Context(), new(deletions))
+	n.requireRefused(auction.Expired, inSlot(950))
+	require.Empty(t, n.find(Received, inSlot(951)))
 }
