@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/stake"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 )
 
@@ -75,4 +76,34 @@ func TestAReplayLowersNothingAndABlockedBuildersBidMakesWay(t *testing.T) {
 		_, _, err = tops.Read(ctx)
 	}
 	require.NoError(t, ctx.Err(), "the blocked builder's gateway hears no top bids, and must not seem to")
+}
+
+func TestARefusedLowerBidEndsTheHigher(t *testing.T) {
+	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=12s", "chain.stake_eth=0.00001")
+	gateway := n.gatewayTo(t, 1, usEast)
+	parent := n.nextAuction().Final()
+	send := func(sequence int, wei uint64) answer {
+		bid := n.newBid(parent, wei)
+		bid.FeeRecipient = ethtest.CoopWallet
+		submission := bid.Submit(n.body(parent.Attributes.Slot, 0))
+		return n.inAnAuction(t, func(*chain.Parent) answer { return asRbuilder(t, gateway.url(), sequence, "", submission) })
+	}
+	awaitWinner := func(gwei uint64) {
+		for deadline := time.Now().Add(patience); uint64(n.payloadBid(t, tokyo, parent.Attributes).Message.Value) != gwei; time.Sleep(20 * time.Millisecond) {
+			require.True(t, time.Now().Before(deadline), "the bid of %d gwei does not win", gwei)
+		}
+	}
+	n.payWallet(t, usWest, parent, 50*gwei).require(t, http.StatusOK)
+	send(1, 100*gwei).requireRefusal(t, auction.Stored)
+	time.Sleep(settleTime)
+	awaitWinner(100)
+	send(2, 1).requireRefusal(t, stake.Refused)
+	awaitWinner(50)
+
+	send(3, 200*gwei).requireRefusal(t, auction.Stored)
+	n.builders(t, usEast, "remove %s", firstBuilder.Public())
+	time.Sleep(settleTime) // the gateway logs in again, on its new terms
+	awaitWinner(200)
+	send(4, 60*gwei).requireRefusal(t, auction.NoCancellations)
+	awaitWinner(50)
 }

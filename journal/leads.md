@@ -14,7 +14,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 
 ## Read in the code
 
-- After `builders remove`, a builder can no longer lower a replaceable bid that is stored.
 - After a reorg that is undone, `bid_caps` may give the other branch's stake (`Accounts.latest`).
 - A proposer's contract that passes its payment on has no change of balance, so its block may pass as both bid types.
 - A Gloas block that a node has imported but withheld would count as public in a report for slashing.
@@ -26,9 +25,3 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 
 - A follower failed one read of a registration near a move of seats. Two followers then made 4,133 reads through eight moves, while the registration kept changing. None was out of date, and 30 got 503:
   29 within about 0.2 s of a move's agreement, and one 2.8 s after it, at the follower that had just got the seat. A voter that has accepted a successor [refuses the old roster's calls](../docs/dev/records.md#what-a-relay-acts-on), as it must.
-
-Two more come from a tester (a model) who read the code:
-
-- After a reorg that is undone, `bid_caps` gives the stake of the branch that was audited last. Bids are admitted by their own branch's.
-- A builder that is removed from the list cannot lower a replaceable bid that is stored. It is told so.
-- Nor can one whose lower bid gets `stake_refused`. If the stake resumes in that auction, the earlier bid is served. A tester showed this, on v0.6.0 too.

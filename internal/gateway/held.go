@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -29,18 +30,18 @@ type heldBid struct {
 }
 
 // hold starts a bid, whose memory the caller must release.
-func (g *Gateway) hold(a *account, trustless, pessimistic bool) *heldBid {
-	return &heldBid{offer: offer{account: a, trustless: trustless, pessimistic: pessimistic}, memory: g.memory.Claim(a.builder.String(), nil)}
+func (g *Gateway) hold(a *account, trustless, pessimistic bool, flaw error) *heldBid {
+	return &heldBid{offer: offer{account: a, trustless: trustless, pessimistic: pessimistic, flaw: flaw}, memory: g.memory.Claim(a.builder.String(), nil)}
 }
 
 func (b *heldBid) claim(bytes int) error { return b.memory.Renew(web.Builder, heldOverhead+bytes) }
 
 // hydrateFrom feeds the builder's cache at once, and makes the block only if a relay asks for it.
 func (b *heldBid) hydrateFrom(dehydrated *hydration.Bid) error {
-	if err := b.account.cache.Feed(dehydrated); err != nil {
-		return err
+	if b.trace, b.flaw = dehydrated.Trace, cmp.Or(b.flaw, b.account.cache.Feed(dehydrated)); b.flaw != nil {
+		return b.claim(0)
 	}
-	b.trace, b.newBlobs = dehydrated.Trace, dehydrated.NewBlobs()
+	b.newBlobs = dehydrated.NewBlobs()
 	b.onDemand(func() (payload.Payload, error) { return b.account.cache.Pieces(dehydrated) })
 	return b.claim(dehydrated.Memory())
 }
@@ -64,8 +65,8 @@ func (b *heldBid) onDemand(produce func() (payload.Payload, error)) {
 }
 
 // submitDehydrated reads the rest of a body that Open has begun, and takes the bid to its answer.
-func (b *bid) submitDehydrated(ctx context.Context, w wish) error {
-	held := b.gateway.hold(b.account, b.Trustless, b.Pessimistic)
+func (b *bid) submitDehydrated(ctx context.Context, w wish, flaw error) error {
+	held := b.gateway.hold(b.account, b.Trustless, b.Pessimistic, flaw)
 	defer held.memory.Release()
 	dehydrated, err := b.readDehydrated(ctx)
 	if err != nil {

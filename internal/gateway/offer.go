@@ -19,9 +19,23 @@ type offer struct {
 	pieces   func() ([]payload.Piece, error)
 	// onConsent is set if it is firm only because its builder is listed for that.
 	onConsent bool
+	// flaw is set if the gateway itself must refuse the bid.
+	flaw error
 }
 
+// forward sends even a flawed bid's trace if it may lower an earlier bid, or its builder would be held to that one.
 func (o *offer) forward(ctx context.Context) error {
+	if o.flaw == nil {
+		return o.send(ctx)
+	}
+	if o.mayLower() {
+		o.pieces = func() ([]payload.Piece, error) { return nil, o.flaw }
+		_ = o.send(ctx)
+	}
+	return o.flaw
+}
+
+func (o *offer) send(ctx context.Context) error {
 	signed := o.trace.Encoded()
 	return o.account.forward(ctx, builder.Bid{
 		Trace: signed.Trace, ParentRoot: signed.ParentRoot, RootSigned: signed.ParentRoot != auction.Hash{}, Trustless: o.trustless, Sequence: o.sequence, Pieces: o.pieces,

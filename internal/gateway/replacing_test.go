@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -10,8 +11,11 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/chain/hydration"
+	"github.com/tollgate-relay/tollgate/internal/chain/hydration/hydrationtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/gateway"
+	"github.com/tollgate-relay/tollgate/internal/gateway/tcpbids"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/ingest/wholebody"
 	"github.com/tollgate-relay/tollgate/internal/web/webtest"
@@ -76,4 +80,35 @@ func TestAReplayedFrameIsNoNewerAtAnotherGateway(t *testing.T) {
 	earlier := sequence(first, 7, 2)
 	require.Greater(t, sequence(first, 8, 9), earlier)
 	require.Equal(t, earlier, sequence(second, 7, 2))
+}
+
+func TestALowerBidThatTheGatewayRefusesStillReachesTheRelay(t *testing.T) {
+	t.Parallel()
+	r := startRelay(t, networkIn(eth.Gloas))
+	last, f := r.noteSequence(), startGateway(t, gateway.Config{}, r)
+	tcp, sender := f.dialTCP(t, 0), new(hydrationtest.Sender)
+	numbered := func(sequence uint32) webtest.Headers {
+		return withHeader(webtest.SendSSZ, wholebody.SequenceHeader, fmt.Sprint(sequence))
+	}
+	var sequence uint32
+	for name, sendFlawed := range map[string]func(uint32, ethtest.Submission){
+		"a type that is not offered": func(sequence uint32, bid ethtest.Submission) {
+			f.Post(t, wholebody.Path, withHeader(numbered(sequence), wholebody.BidTypeHeader, "native"), bid.SSZ()).RequireRefusal(t, http.StatusBadRequest, eth.WrongBidType)
+		},
+		"the same over TCP": func(sequence uint32, bid ethtest.Submission) {
+			require.Equal(t, eth.WrongBidType, answerTo(t, tcp.SendNumbered(sequence, tcpbids.TrustlessPartial, bid.SSZ())).Refusal().Code)
+		},
+		"items that the gateway lacks": func(sequence uint32, bid ethtest.Submission) {
+			sender.SSZ(eth.Gloas, hydration.V1, bid.Payload)
+			body := sender.SSZ(eth.Gloas, hydration.V1, bid.Payload)
+			require.Equal(t, http.StatusBadRequest, f.Post(t, wholebody.Path, withHeader(numbered(sequence), wholebody.HydrateHeader, "true"), body).Status)
+		},
+	} {
+		sequence += 10
+		f.Post(t, wholebody.Path, numbered(sequence), commonBid(r.network, 0, 100).SSZ()).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
+		sendFlawed(sequence+1, commonBid(r.network, 0, 200))
+		require.EqualValues(t, sequence, last.Load(), name)
+		sendFlawed(sequence+2, commonBid(r.network, 0, 10))
+		require.EqualValues(t, sequence+2, last.Load(), name)
+	}
 }

@@ -129,6 +129,7 @@ func (*relay) Now() time.Time                              { return time.Now() }
 func (*relay) PublicKey() auction.PublicKey                { return ethtest.Relay().Public() }
 func (*relay) AllowsBuilder(auction.PublicKey) bool        { return true }
 func (r *relay) ListsBuilder(auction.PublicKey) bool       { return !r.unlisted.Load() }
+func (*relay) IsLeaving(auction.PublicKey) bool            { return false }
 func (r *relay) ConsentsToFirmBids(auction.PublicKey) bool { return r.firm.Load() }
 
 func (r *relay) Ready() error                { return r.tops.Ready() }

@@ -199,9 +199,26 @@ func TestAForgedReplacementIsHeldBackThoughTheNextIsRefused(t *testing.T) {
 		elsewhere.GenesisVersion[0]++
 		r.refuseWith(auction.Refuse(auction.WrongProposer, "another's"))
 		signed, forged := builder.Bid{Trace: smallBid(r.network).Trace.Encoded().Trace}, builder.Bid{Trace: smallBid(elsewhere).Trace.Encoded().Trace}
-		require.Equal(t, []auction.Code{auction.BadSignature, auction.StaleSequence, auction.WrongProposer}, sendBurst(t, r, forged, forged, signed))
+		require.Equal(t, []auction.Code{auction.BadSignature, auction.BadSignature, auction.WrongProposer}, sendBurst(t, r, forged, forged, signed))
 		require.EqualValues(t, 1, r.offers.Load())
 		require.EqualValues(t, 2, r.turnedAway.Load(), "each has a verdict")
+	})
+}
+
+func TestARefusedReplacementHidesNoLowering(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Electra))
+		r.judgeWith(func(_ context.Context, offer *ingest.Offer) error {
+			if offer.Trace.Value == auction.Wei(999) {
+				return auction.Refuse(auction.BuilderNotAllowed, "over the cap")
+			}
+			return outbid
+		})
+		var bids []builder.Bid
+		for _, wei := range []uint64{300, 301, 10, 999} {
+			bids = append(bids, builder.Bid{Trace: newBid(r.network, wei, ethtest.NewBody(eth.Electra, 1, 2000, 0)).Trace.Encoded().Trace})
+		}
+		require.Equal(t, []auction.Code{auction.Outbid, auction.StaleSequence, auction.Outbid, auction.BuilderNotAllowed}, sendBurst(t, r, bids...))
 	})
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -71,18 +72,23 @@ func (b *bid) submit(r *http.Request) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := b.Check(best.network); err != nil {
-		return err
-	}
 	var w wish
 	if wholebody.ExpectsCancellations(r) {
 		w.notFirm = wholebody.ErrNoCancellations
 		w.sequence, w.numbered, w.unreadable = wholebody.Sequence(r)
 	}
-	if wholebody.IsDehydrated(r) {
-		return b.submitDehydrated(ctx, w)
+	flaw := b.Check(best.network)
+	if _, unknownFork := best.network.ForkAt(b.Trace.Slot); flaw != nil && (!w.numbered || unknownFork != nil) {
+		return flaw
 	}
-	o := &offer{account: b.account, trace: b.Trace, trustless: b.Trustless, pessimistic: b.Pessimistic, pieces: b.pieces}
+	if wholebody.IsDehydrated(r) {
+		return cmp.Or(flaw, b.submitDehydrated(ctx, w, flaw))
+	}
+	return cmp.Or(flaw, b.submitWhole(ctx, w, flaw))
+}
+
+func (b *bid) submitWhole(ctx context.Context, w wish, flaw error) (err error) {
+	o := &offer{account: b.account, trace: b.Trace, trustless: b.Trustless, pessimistic: b.Pessimistic, pieces: b.pieces, flaw: flaw}
 	if err := b.gateway.obey(ctx, o, w); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -109,11 +110,9 @@ func (s *tcpSession) next(ctx, connected context.Context) (tcpbids.Header, error
 		return header, err
 	}
 	start := time.Now()
-	trustless, refusal := header.IsTrustless()
-	b := s.gateway.hold(s.account, trustless, header.Flags&tcpbids.Pessimistic != 0)
-	if refusal == nil {
-		refusal = b.claim(size)
-	}
+	trustless, flaw := header.IsTrustless()
+	b := s.gateway.hold(s.account, trustless, header.Flags&tcpbids.Pessimistic != 0, flaw)
+	refusal := b.claim(size)
 	if refusal != nil {
 		if _, err = io.CopyN(io.Discard, s.from, int64(size)); err == nil {
 			s.answer(header, refusal, start)
@@ -125,11 +124,11 @@ func (s *tcpSession) next(ctx, connected context.Context) (tcpbids.Header, error
 		b.memory.Release()
 	} else if refusal = guard.Run(func() error { return s.decode(ctx, b, header, body) }); refusal != nil {
 		b.memory.Release()
-		s.answer(header, refusal, start)
+		s.answer(header, cmp.Or(flaw, refusal), start)
 	} else {
 		s.bids.Go(func() {
 			defer b.memory.Release()
-			s.answer(header, guard.Run(func() error { return s.submit(connected, b, header) }), start)
+			s.answer(header, cmp.Or(b.flaw, guard.Run(func() error { return s.submit(connected, b, header) })), start)
 		})
 	}
 	return header, err

@@ -29,6 +29,8 @@ type Backend interface {
 	AllowsBuilder(auction.PublicKey) bool
 	// ListsBuilder reports whether the builder has a place in the share kept for listed builders.
 	ListsBuilder(auction.PublicKey) bool
+	// IsLeaving reports whether the builder has been removed, but may still have a bid to lower.
+	IsLeaving(auction.PublicKey) bool
 	// ConsentsToFirmBids reports whether the builder is listed as accepting that it cannot cancel.
 	ConsentsToFirmBids(auction.PublicKey) bool
 

@@ -58,6 +58,7 @@ func (b *fakeBackend) AllowsBuilder(key auction.PublicKey) bool { return key != 
 func (b *fakeBackend) Duties() ([]ingest.Duty, error)           { return b.duties, b.dutiesUnknown }
 
 func (b *fakeBackend) ListsBuilder(auction.PublicKey) bool { return !b.unlisted.Load() }
+func (*fakeBackend) IsLeaving(auction.PublicKey) bool      { return false }
 
 func (b *fakeBackend) ConsentsToFirmBids(key auction.PublicKey) bool { return key == b.consenting }
 

@@ -30,7 +30,7 @@ func (a *API) checkAuthorization(given *stream.Authorization) error {
 	switch err, lead := a.backend.AdmitGateway(given), given.Issued-a.backend.Now().Unix(); {
 	case err != nil:
 		return err
-	case !a.backend.ListsBuilder(given.Builder):
+	case !a.backend.ListsBuilder(given.Builder) && !a.backend.IsLeaving(given.Builder):
 		// Keys are free, so nothing is stored for a stranger, who could therefore never revoke.
 		return a.byTheList(auction.Refuse(auction.BuilderNotAllowed, "only a listed builder can authorize a gateway: ask an operator to list %s", given.Builder))
 	case lead > trust.MaxClockLead:

@@ -37,7 +37,8 @@ func (s *session) greet(ctx context.Context) (hello stream.Hello, err error) {
 		answer = stream.Answer(*s.api.mux.RefusalOf(err))
 	} else {
 		answer.Detail = s.api.terms(hello.Builder, s.listed)
-		s.onConsent = hello.EndOnNewTerms && stream.ParseTerms(answer.Detail).FirmBids
+		terms := stream.ParseTerms(answer.Detail)
+		s.replacing, s.onConsent = terms.Replacing, hello.EndOnNewTerms && terms.FirmBids
 		if hello.EndOnNewTerms || hello.Authorization != nil {
 			go func() { s.end(s.api.review(ctx, hello, answer.Detail)) }()
 		}
@@ -70,7 +71,8 @@ func (a *API) terms(builder auction.PublicKey, listed bool) string {
 			forks[name] = auction.Slot(epoch * network.SlotsPerEpoch)
 		}
 	}
-	return stream.Terms{Blobs: listed, Deltas: listed, Transactions: listed, FirmBids: listed && a.backend.ConsentsToFirmBids(builder), Roots: true, Replacing: listed, Pessimistic: true, Forks: forks}.String()
+	replacing := listed || a.backend.IsLeaving(builder)
+	return stream.Terms{Blobs: listed, Deltas: listed, Transactions: listed, FirmBids: listed && a.backend.ConsentsToFirmBids(builder), Roots: true, Replacing: replacing, Pessimistic: true, Forks: forks}.String()
 }
 
 // seat counts a listed builder's stream against its key, and a stranger's against its address.

@@ -1,8 +1,10 @@
 package ingest
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -67,12 +69,22 @@ func (s *session) latestSigned(ctx context.Context, offers []*Offer) (signed []*
 	for next, earlier := range replaced {
 		answer := next.Answer
 		next.Answer = func(err error) {
-			s.turnAway(s.whyReplaced(err), earlier...)
+			s.answerHidden(ctx, earlier, s.whyReplaced(err))
 			answer(err)
 		}
 	}
 	slices.Reverse(signed)
 	return signed
+}
+
+// answerHidden gives the lowest a turn of its own if their replacement was refused, since that may have ended nothing. It does not block.
+func (s *session) answerHidden(ctx context.Context, hidden []*Offer, why error) {
+	if errors.Is(why, errOutnumbered) {
+		lowest := slices.MinFunc(hidden, func(a, b *Offer) int { return bytes.Compare(a.Trace.Value[:], b.Trace.Value[:]) })
+		hidden = slices.DeleteFunc(hidden, func(offer *Offer) bool { return offer == lowest })
+		go func() { s.api.backend.Bid(ctx, s.latestSigned(ctx, []*Offer{lowest})...) }()
+	}
+	s.turnAway(why, hidden...)
 }
 
 // whyReplaced answers a bid by what became of its replacement, since replaced promises that earlier bids are gone.

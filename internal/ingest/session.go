@@ -36,6 +36,8 @@ type session struct {
 	network  uint64
 	listed   bool
 	receipts bool
+	// replacing is set if its welcome let bids have a sequence.
+	replacing bool
 	// onConsent is set if the client may make bids firm because its welcome said so, as a gateway does.
 	onConsent bool
 	share     share
@@ -199,7 +201,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 }
 
 func (s *session) takePlace(replaceable bool) (*web.Claim, error) {
-	if replaceable && !s.listed {
+	if replaceable && !s.replacing {
 		return nil, errMayNotReplace
 	}
 	if s.onConsent && !s.api.backend.ConsentsToFirmBids(s.builder) {

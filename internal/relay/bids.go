@@ -42,21 +42,34 @@ func (r *Relay) offer(ctx context.Context, offers []*ingest.Offer, arrived time.
 	r.beacon.CatchUp() // or a parent that is back on the chain might be called abandoned
 	offers = slices.DeleteFunc(offers, func(offer *ingest.Offer) bool { return r.holdHopeless(ctx, offer, arrived) })
 	r.driver.offer(func(l *membership.Epochs, now node.Time) {
-		waited := time.Since(arrived)
 		for _, offer := range offers {
-			trace := &offer.Trace
-			listed, refusal := r.builders.Admit(trace.Builder, trace.Value)
+			listed, refusal := r.builders.Admit(offer.Trace.Builder, offer.Trace.Value)
 			if refusal != nil {
-				offer.Answer(cmp.Or(cutOff(l, now), refusal))
-				continue
+				listed, refusal = r.ListsBuilder(offer.Trace.Builder), cmp.Or(cutOff(l, now), refusal)
 			}
-			r.driver.dispatch(l.Step(now, node.Offer{
-				Request: r.driver.newRequest(now.Mono-waited, r.listenerFor(ctx, offer, arrived)),
-				Key:     trace.Key(), Rank: trace.Rank(), ParentRoot: offer.ParentRoot,
-				Sender: offer.Sender, Network: offer.Network, Listed: listed, Authenticated: offer.Authenticated, Sequence: offer.Sequence,
-			}))
+			r.driver.dispatch(l.Step(now, r.eventFor(ctx, offer, arrived, now, listed, refusal)))
 		}
 	})
+}
+
+// refuse shows the node a replacement all the same, since it may lower an earlier bid.
+func (r *Relay) refuse(ctx context.Context, offer *ingest.Offer, arrived time.Time, refusal *auction.Refusal) {
+	if offer.Sequence == 0 {
+		offer.Answer(refusal)
+		return
+	}
+	r.driver.offer(func(l *membership.Epochs, now node.Time) {
+		r.driver.dispatch(l.Step(now, r.eventFor(ctx, offer, arrived, now, r.ListsBuilder(offer.Trace.Builder), refusal)))
+	})
+}
+
+// eventFor needs the driver's lock.
+func (r *Relay) eventFor(ctx context.Context, offer *ingest.Offer, arrived time.Time, now node.Time, listed bool, refusal *auction.Refusal) node.Offer {
+	return node.Offer{
+		Request: r.driver.newRequest(now.Mono-time.Since(arrived), r.listenerFor(ctx, offer, arrived)),
+		Key:     offer.Trace.Key(), Rank: offer.Trace.Rank(), ParentRoot: offer.ParentRoot, Refusal: refusal,
+		Sender: offer.Sender, Network: offer.Network, Listed: listed, Authenticated: offer.Authenticated, Sequence: offer.Sequence,
+	}
 }
 
 // awaitBuilders does not keep a builder waiting at a relay that is cut off.
@@ -88,7 +101,7 @@ func (r *Relay) holdHopeless(ctx context.Context, offer *ingest.Offer, arrived t
 		wrongType = r.treasury.NameWallet(trace)
 	}
 	if refusal := cmp.Or(wrongType, r.auctions.Screen(trace)); refusal != nil {
-		offer.Answer(refusal)
+		r.refuse(ctx, offer, arrived, refusal)
 		return true
 	}
 	known, refusal := r.knowsPaymentTerms(trace.Slot), r.treasury.Screen(trace)
@@ -96,7 +109,7 @@ func (r *Relay) holdHopeless(ctx context.Context, offer *ingest.Offer, arrived t
 	case refusal == nil:
 		return false
 	case known:
-		offer.Answer(refusal)
+		r.refuse(ctx, offer, arrived, refusal)
 	case len(r.auctions.Attributes(trace.Key())) == 0:
 		return false // no stranger may choose what is looked up, and the bid is judged again if its auction opens
 	default:
@@ -112,7 +125,7 @@ func (r *Relay) screenAgain(ctx context.Context, offer *ingest.Offer, arrived ti
 		refusal = asRefusal(r.awaitPaymentTerms(ctx, offer.Trace.Slot))
 	}
 	if refusal = cmp.Or(refusal, r.treasury.Screen(&offer.Trace)); refusal != nil {
-		offer.Answer(refusal)
+		r.refuse(ctx, offer, arrived, refusal)
 		return
 	}
 	r.offer(ctx, []*ingest.Offer{offer}, arrived)

@@ -35,13 +35,25 @@ func (r *Relay) settleLiens(oldest auction.Slot) {
 func (r *Relay) AllowsBuilder(builder auction.PublicKey) bool {
 	r.builders.Await() // the stream is seated by what the list says now
 	_, refusal := r.builders.Admit(builder, auction.Value{})
-	return refusal == nil || refusal.Code == auction.Unavailable
+	return refusal == nil || refusal.Code == auction.Unavailable || r.IsLeaving(builder)
 }
 
 // ListsBuilder implements ingest.Backend.
 func (r *Relay) ListsBuilder(builder auction.PublicKey) bool {
 	standing := r.builders.Standing(builder)
 	return standing.Listed && !standing.Banned()
+}
+
+// IsLeaving implements ingest.Backend. Only a removed builder costs the driver's lock, since keys are free.
+func (r *Relay) IsLeaving(builder auction.PublicKey) (leaving bool) {
+	removed := false
+	r.builders.Read(func(book *trust.Book) {
+		removed = len(book.InForce(builder, trust.Removal)) > 0 && !book.Standing(builder).Banned()
+	})
+	if removed {
+		r.driver.inspect(func(l *membership.Epochs, _ node.Time) { leaving = l.HasLane(builder) })
+	}
+	return leaving
 }
 
 // ConsentsToFirmBids implements ingest.Backend.

@@ -30,6 +30,8 @@ type Offer struct {
 	Listed, Authenticated bool
 	// Sequence is zero for a firm bid.
 	Sequence uint64
+	// Refusal is set if the relay has ruled the bid out already.
+	Refusal *auction.Refusal
 }
 
 // waiting is an offer that has yet to be refused or replicated.

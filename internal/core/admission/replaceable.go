@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,17 +22,23 @@ const (
 // replace has an offer take the place of its builder's earlier ones, or says why it cannot.
 func (a *Admission) replace(offer *Offer) *auction.Refusal {
 	key := a.place(offer)
-	if refusal := a.whyShut(key); refusal != nil {
-		return refusal
+	replacement := lanes.Offer{Request: offer.Request, Key: key, Rank: offer.Rank, Sequence: offer.Sequence, Trusted: offer.Listed && offer.Authenticated}
+	refusal := cmp.Or(offer.Refusal, a.whyShut(key), a.whyLate(key.Slot, a.Now))
+	if refusal == nil {
+		refusal = a.config.Lanes.Take(replacement)
 	}
-	if refusal := a.whyLate(key.Slot, a.Now); refusal != nil {
-		return refusal
-	}
-	refusal := a.config.Lanes.Take(lanes.Offer{Request: offer.Request, Key: key, Rank: offer.Rank, Sequence: offer.Sequence, Trusted: offer.Listed && offer.Authenticated})
 	if refusal == nil {
 		a.dropReplaced(func(w *waiting) bool { return w.Rank.Builder == offer.Rank.Builder })
+	} else if offer.Authenticated && !a.isOver(key) {
+		a.config.Lanes.Refused(replacement)
 	}
 	return refusal
+}
+
+// isOver reports whether no builder may change an auction here any more.
+func (a *Admission) isOver(key auction.Key) bool {
+	c := &a.config
+	return key.Slot < c.Window.Oldest() || a.TooLate(key.Slot) || c.Foreign(key.Slot) || c.Claimed(key) || a.whyLate(key.Slot, a.Now) != nil
 }
 
 func (a *Admission) isReplaced(offer *Offer) bool {

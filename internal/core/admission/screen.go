@@ -36,10 +36,11 @@ var (
 func (a *Admission) Offer(offer Offer) {
 	a.Counts.Offers++
 	if offer.Sequence != 0 {
-		if refusal := a.replace(&offer); refusal != nil {
-			a.Refuse(offer.Request, refusal)
-			return
-		}
+		offer.Refusal = a.replace(&offer)
+	}
+	if offer.Refusal != nil {
+		a.Refuse(offer.Request, offer.Refusal)
+		return
 	}
 	// It replaces all the same, or a bid that is passed over could come back against its builder's will.
 	if refusal := a.whyNotTake(&auction.Bid{Key: offer.Key, Rank: offer.Rank}); refusal != nil {

@@ -59,27 +59,36 @@ func (k *Keeper) review() {
 		return len(k.window.Rivals(l.key)) == 0 && (len(l.owed) == 0 || k.Now-l.owed[len(l.owed)-1].arrived > longPatience)
 	})
 	for _, l := range k.lanes {
-		if k.settle(l, l.confirmed); len(l.owed) == 0 || len(k.window.Rivals(l.key)) == 0 {
+		if k.settle(l, l.confirmed); len(k.window.Rivals(l.key)) == 0 {
 			continue
 		}
-		if sequence := max(k.lowered(l), k.overdue(l)); sequence > max(l.cutAt, l.confirmed) {
+		if sequence := max(k.lowered(l), k.overdue(l), k.disowned(l)); sequence > max(l.cutAt, l.confirmed) {
 			l.cutAt = sequence
 			k.cut(auction.Cut(l.key, l.latest.Rank.Builder, sequence))
 		}
 	}
 }
 
-// lowered announces the standing bids that have a lower replacement, and returns the least cut that ends those for which it has had its time.
-func (k *Keeper) lowered(l *lane) (sequence uint64) {
-	var bids []*auction.Bid
+// onSale returns the bids of a lane's builder that a header or a stream has, or soon may.
+func (k *Keeper) onSale(l *lane) (bids []*auction.Bid) {
 	if streamed := k.window.Unpledged(l.key).Of(l.latest.Rank.Builder).Top(); streamed != nil && !streamed.IsCut() {
 		bids = append(bids, streamed)
 	}
 	for bid := range k.standing(l.key) {
-		bids = append(bids, bid)
+		if bid.Rank.Builder == l.latest.Rank.Builder {
+			bids = append(bids, bid)
+		}
 	}
-	for _, bid := range bids {
-		if bid.Rank.Builder != l.latest.Rank.Builder || bid.Sequence < max(sequence, l.cutAt) {
+	return bids
+}
+
+// lowered announces the standing bids that have a lower replacement, and returns the least cut that ends those for which it has had its time.
+func (k *Keeper) lowered(l *lane) (sequence uint64) {
+	if len(l.owed) == 0 {
+		return 0
+	}
+	for _, bid := range k.onSale(l) {
+		if bid.Sequence < max(sequence, l.cutAt) {
 			continue
 		}
 		at := slices.IndexFunc(l.owed, func(r *replacement) bool { return r.Sequence > bid.Sequence && bid.Rank.Beats(&r.Rank) })

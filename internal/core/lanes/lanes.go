@@ -87,6 +87,8 @@ type Keeper struct {
 type lane struct {
 	key    auction.Key
 	latest Offer
+	// refused is the latest offer that was not taken.
+	refused Offer
 	// owed are the replacements that no quorum is known to have, in order of sequence.
 	owed []*replacement
 	// cutAt is the highest sequence in a round that is under way, and confirmed the highest that a quorum has.

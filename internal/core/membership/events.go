@@ -148,6 +148,16 @@ func (l *Epochs) Ahead(now node.Time, slot auction.Slot) (holders placement.Plac
 	return nil, nil
 }
 
+// HasLane asks every roster's node.
+func (l *Epochs) HasLane(builder auction.PublicKey) bool {
+	for _, t := range l.list {
+		if t.node != nil && t.node.HasLane(builder) {
+			return true
+		}
+	}
+	return false
+}
+
 // Snapshot returns the winners of the node that serves the newest auction, as of the latest event.
 func (l *Epochs) Snapshot() *headers.Snapshot {
 	if t := l.serving(l.newest()); t.decided() && t.node != nil {

@@ -28,3 +28,6 @@ func (n *Node) grounds(bid *auction.Bid) delivery.Grounds {
 	}
 	return n.config.Grounds(*bid)
 }
+
+// HasLane reports whether a builder has sent a replaceable bid to an auction that is not over.
+func (n *Node) HasLane(builder auction.PublicKey) bool { return n.lanes.HasLane(builder) }

@@ -98,6 +98,7 @@ func (*fakeNetwork) PublicKey() auction.PublicKey              { return ethtest.
 func (*fakeNetwork) Serves(auction.Key) bool                   { return true }
 func (*fakeNetwork) Ready() error                              { return nil }
 func (*fakeNetwork) ListsBuilder(auction.PublicKey) bool       { return true }
+func (*fakeNetwork) IsLeaving(auction.PublicKey) bool          { return false }
 func (*fakeNetwork) ConsentsToFirmBids(auction.PublicKey) bool { return false }
 
 func (*fakeNetwork) TurnedAway(*ingest.Offer, error)      {}
