@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -43,4 +45,22 @@ func TestEmptyDisksOnAnOldFileFoundNothingWithoutTheCommand(t *testing.T) {
 	n.breakNow(t, scenario.Kill, "all")
 	sh.write("../roster.toml", sh.run("roster refound --from ../roster.toml"))
 	assert.Contains(t, refused("relay"), "it has a roster of the network")
+
+	byHand := *n.Roster
+	byHand.Found(time.Now())
+	byHand.Relays = nil
+	for _, m := range n.Roster.Relays {
+		if heir := m; m.Name != "tokyo-1" {
+			heir.ID, heir.Name, heir.Address, heir.PeerKey[0] = m.ID+100, m.Name+"-heir", fmt.Sprint("127.0.0.1:", m.ID), ^m.PeerKey[0]
+			byHand.Relays, m.Voter = append(byHand.Relays, heir), false
+		}
+		byHand.Relays = append(byHand.Relays, m)
+	}
+	text, err = byHand.Marshal()
+	require.NoError(t, err)
+	sh.write("../roster.toml", string(text))
+	require.NoError(t, os.Remove(filepath.Join(sh.dir, "data", "rosters.json")))
+	for range 2 {
+		assert.Contains(t, refused("relay"), "may have the last copies")
+	}
 }

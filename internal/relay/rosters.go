@@ -31,6 +31,9 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 	if err != nil {
 		return nil, false, err
 	}
+	if err := r.checkFounding(found.Voted); err != nil {
+		return nil, false, errors.Join(err, dir.Close())
+	}
 	r.dataDir, r.tables.Doubted = dir, dir.TablesDoubted()
 	if intact = found.Doubt == "" && !dir.TablesDoubted() && len(found.Records) > 0; !intact {
 		if err := r.store.MarkUnchecked(); err != nil {
@@ -77,6 +80,17 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 	r.shareTables(epochs.List())
 	r.passOnHandover(epochs)
 	return epochs, intact, nil
+}
+
+// checkFounding keeps a voter, and so its network, from starting on a first roster that would deny what the last network confirmed.
+func (r *Relay) checkFounding(last datadir.Voted) error {
+	installed := r.rosterFile.Load()
+	if last.Seats == nil || !r.setup.Self.Voter || installed.Replaces != 0 || installed.Network() == last.Network {
+		return nil
+	} else if err := installed.CheckSurvivors(last.Seats); err != nil {
+		return fmt.Errorf("%s: %w; if its disk is lost, or it had stopped voting, delete voter.json here", r.setup.Relay.Roster, err)
+	}
+	return nil
 }
 
 func (r *Relay) rostersChanged(epochs []membership.Epoch) {

@@ -7,8 +7,12 @@
 
 **Fix.** It demotes no survivor that may have a last copy, and goes by the seats in the relay's own folder unless it is given `--voting`. That also covers the tables.
 
+A roster that is edited by hand passed that by. On running relays, 6 acknowledged bids then got `200 []` and `unknown_bid`. So each folder now keeps the last voters in `voter.json`, which outlasts `rosters.json`.
+A voter makes the same check as it starts on another network's first roster, and exits. A founding needs every voter, so the rest answer 503.
+
 Waiting for every follower was not chosen, since one that never starts would stop a new network's data API. Naming the demoted in the file would guard no more rosters than this does.
 
-**Tests.** `TestANewFoundingDemotesNoVoterWithTheLastCopiesToKeepARegionOdd` and `TestANewFoundingGoesByTheSeatsThatTheRelayLastSaw`. They replace a test that put a bid on a follower alone.
+**Tests.** The end of `TestEmptyDisksOnAnOldFileFoundNothingWithoutTheCommand`, `TestANewFoundingDemotesNoVoterWithTheLastCopiesToKeepARegionOdd` and `TestANewFoundingGoesByTheSeatsThatTheRelayLastSaw`.
 
-**Cost and what is left.** A region with two survivors of three needs a third relay before the founding. A first roster that is written by hand is not checked.
+**Cost and what is left.** A region with two survivors of three needs a third relay before the founding. If no voter of the new roster has a folder that ran this release in the old network, none knows that there was one.
+That is `TestADemotedVotersBidsAreNotDenied`, which is expected to fail.

@@ -33,8 +33,9 @@ type Record struct {
 	Approval Approval `json:",omitzero"`
 	// Recovery changes every slot, and so is kept apart from rosters.json.
 	Recovery recovery.Record `json:"-"`
-	// Network is kept apart too, to outlast that file.
+	// Network and Seats are kept apart too, to outlast that file.
 	Network string `json:"-"`
+	Seats   []Seat `json:"-"`
 }
 
 // Doubt takes back what a record claims, for a folder that may be an old one. Its approval may have been withdrawn since.
@@ -86,7 +87,7 @@ func (l *Epochs) save() {
 		former, untraced := l.pastOf(t)
 		save.Records = append(save.Records, Record{
 			Document: t.Document, Seating: t.Seating, From: t.From, Paxos: t.Paxos, Former: writeLinks(former), After: t.after, Untraced: &untraced,
-			Recovery: l.config.Node.Marks.Onto(t.Members, t.Recovery), Level: t.savedLevel(), Network: t.Network, Approval: l.approval,
+			Recovery: l.config.Node.Marks.Onto(t.Members, t.Recovery), Level: t.savedLevel(), Network: t.Network, Seats: t.Seats(), Approval: l.approval,
 		})
 	}
 	l.effects, l.levelSaving = append(l.effects, save), LevelOn(save.Records)

@@ -52,7 +52,10 @@ func (r *Roster) Refounded(change Change, by time.Time) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return next, next.checkSurvivors(last.Members)
+	if err := next.CheckSurvivors(last.Seats()); err != nil {
+		return nil, fmt.Errorf("%w (if seats had moved, pass those who voted last to --voting)", err)
+	}
+	return next, nil
 }
 
 // SeatedAs fills in who votes in a roster from the one that a relay last saw take over, which may be nil.
@@ -67,18 +70,22 @@ func (c Change) SeatedAs(r *Roster, agreed *membership.File) Change {
 	return c
 }
 
-// checkSurvivors refuses to demote a voter that may have the last copy of a bid or a record.
+// CheckSurvivors refuses a new network that demotes a voter which may have the last copy of a bid or a record.
 // A new network waits only for its voters, and takes what they have between them for all that there is.
-func (r *Roster) checkSurvivors(last *roster.Roster) error {
-	if last.KeepsACopy(func(id roster.RelayID) bool {
-		return slices.ContainsFunc(r.Relays, func(m Member) bool { return m.ID == id && m.Voter })
+func (r *Roster) CheckSurvivors(last []membership.Seat) error {
+	var voted []roster.Member
+	for i, seat := range last {
+		voted = append(voted, roster.Member{ID: roster.RelayID(i), Region: seat.Region, Voter: true})
+	}
+	if before, err := roster.New(voted); err != nil || before.KeepsACopy(func(i roster.RelayID) bool {
+		return slices.ContainsFunc(r.Relays, func(m Member) bool { return m.Voter && last[i].IsOf(m.PeerKey) })
 	}) {
-		return nil
+		return err
 	}
 	for _, m := range r.Relays {
-		if !m.Voter && last.Votes(m.ID) {
+		if !m.Voter && slices.ContainsFunc(last, func(seat membership.Seat) bool { return seat.IsOf(m.PeerKey) }) {
 			return fmt.Errorf("%s may have the last copies of bids and records: keep it as a voter, with one more if its region needs an odd number, "+
-				"and demote it once the new network has repaired them (if seats had moved, pass those who voted last to --voting)", m.Name)
+				"and demote it once the new network has repaired them", m.Name)
 		}
 	}
 	return nil

@@ -48,6 +48,8 @@ type Contents struct {
 	Doubt string
 	// LastNetwork is the one that the folder last ran in, if nothing but rosters.json has been touched since.
 	LastNetwork string
+	// Voted is known even of a copy.
+	Voted Voted
 	// Checkpoint is the last that was made, if the machine's memory has it and confirms the folder.
 	Checkpoint *message.Checkpoint
 }
@@ -92,7 +94,10 @@ func open(files vfs.FS, path, marker, volatile string, owner []byte) (*Dir, Cont
 		remembered = image{} // an earlier release has run on the folder since, and keeps its own memory
 	}
 
-	d.version.Digest = digest(rosters)
+	if d.version.Digest = digest(rosters); len(last.Versions) > 0 {
+		found.Voted = last.Versions[len(last.Versions)-1].Voted
+		d.version.Voted = found.Voted
+	}
 	at := last.find(rosters, len(found.Records))
 	doubt := d.doubt(&last, at >= 0, bidsMadeAt, remembered)
 	if len(last.Versions) > 0 && d.doubt(&last, true, bidsMadeAt, remembered) == "" {

@@ -42,8 +42,15 @@ type version struct {
 	Records []recovery.Record
 	// Network is the last that the folder has saved a roster of.
 	Network string `json:",omitempty"`
+	Voted   Voted  `json:",omitzero"`
 	// Doubted keeps the doubt about a folder until its rosters.json has been written again.
 	Doubted bool `json:",omitempty"`
+}
+
+// Voted is who voted in the last roster that a folder saw take over.
+type Voted struct {
+	Network string
+	Seats   []membership.Seat
 }
 
 func versionOf(records []membership.Record) (rosters []byte, v version, err error) {
@@ -53,6 +60,9 @@ func versionOf(records []membership.Record) (rosters []byte, v version, err erro
 			return nil, v, err
 		}
 		v.Records, v.Network = append(v.Records, record.Recovery), record.Network
+		if record.From != membership.Undecided {
+			v.Voted = Voted{record.Network, record.Seats}
+		}
 	}
 	rosters, err = json.Marshal(objects)
 	v.Digest = digest(rosters)
