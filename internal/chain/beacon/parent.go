@@ -27,7 +27,7 @@ func (c *Client) ParentGasLimit(ctx context.Context, attributes *eth.Attributes)
 	for pause := 20 * time.Millisecond; ; pause = min(2*pause, 2*retryDelay) {
 		limit, err = firstAnswer(ctx, c, func(n *node, ctx context.Context) (uint64, error) {
 			limit, err := n.parentGasLimit(ctx, c.network, attributes)
-			if (err == nil || errors.Is(err, errMisnamed)) && !c.network.InGloas(attributes.Slot) {
+			if err == nil || errors.Is(err, errMisnamed) && !c.network.InGloas(attributes.Slot) {
 				c.noteNamed(attributes.Opening().Key, attributes.ParentRoot, err == nil)
 			}
 			return limit, err

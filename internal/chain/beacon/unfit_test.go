@@ -150,8 +150,14 @@ func TestARootThatHoldsAnotherParentHashVouchesForNothing(t *testing.T) {
 }
 
 func TestAnOlderRootVouchesOnlyForTheParentHashThatItHolds(t *testing.T) {
+	t.Run("before Gloas", func(t *testing.T) { testAnOlderRoot(t, chain.Script{}) })
+	t.Run("across the fork", func(t *testing.T) { testAnOlderRoot(t, chain.Script{SlotsPerEpoch: 2, GloasEpoch: 1}) })
+}
+
+func testAnOlderRoot(t *testing.T, script chain.Script) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		plan := newPlan(t, chain.Script{}, 1)
+		plan := newPlan(t, script, 1)
 		_, node := startNode(t, plan, chain.ServerOptions{})
 		client, viewAt := follow(t, node)
 		viewAt(plan.Slot(3).Start)

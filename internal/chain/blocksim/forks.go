@@ -28,32 +28,45 @@ type Upgrade struct {
 	at int64
 	// lenient excuses a node that keeps its schedule to itself. The fork's method, or its age, then speaks for it.
 	lenient bool
+	// blobLimit is set if the fork only changes that.
+	blobLimit bool
 }
 
 // UpgradeFor returns what a block of a slot demands.
 func UpgradeFor(network *eth.Network, slot auction.Slot) Upgrade {
 	schedule, epoch := network.Current(), network.Epoch(slot)
 	fork := schedule.ForkIn(epoch)
-	start := schedule.Start(fork)
+	var start uint64
+	for _, change := range schedule.Changes() {
+		if change <= epoch {
+			start = change
+		}
+	}
 	if fork <= eth.Electra || start == 0 {
 		return Upgrade{}
 	}
-	hasOwnMethod := fork.ValidationMethod() != (fork - 1).ValidationMethod()
-	return Upgrade{at: network.SlotStart(auction.Slot(start * network.SlotsPerEpoch)).Unix(), lenient: hasOwnMethod || epoch >= start+settlingEpochs}
+	blobLimit := start != schedule.Start(fork)
+	hasOwnMethod := !blobLimit && fork.ValidationMethod() != (fork-1).ValidationMethod()
+	at := network.SlotStart(auction.Slot(start * network.SlotsPerEpoch)).Unix()
+	return Upgrade{at: at, lenient: hasOwnMethod || epoch >= start+settlingEpochs, blobLimit: blobLimit}
 }
 
 // ForkError says that a node cannot be relied on in a fork. Builders read it.
 type ForkError struct {
-	Fork eth.Fork
-	why  string
+	Fork      eth.Fork
+	blobLimit bool
+	why       string
 }
 
 func (e *ForkError) Error() string {
+	if e.blobLimit {
+		return "it does not know a new blob limit: " + e.why
+	}
 	return fmt.Sprintf("it does not know the fork %s: %s", e.Fork, e.why)
 }
 
 func lacksMethod(fork eth.Fork) error {
-	return &ForkError{fork, "it has no " + fork.ValidationMethod()}
+	return &ForkError{fork, false, "it has no " + fork.ValidationMethod()}
 }
 
 // forkTimes is a node's answer to eth_config (EIP-7910). Current goes by its head, and not by the clock.
@@ -86,9 +99,9 @@ func (s *Simulator) checkUpgrade(ctx context.Context, node int, fork eth.Fork, w
 	var times forkTimes
 	switch silent := err != nil || json.Unmarshal(result, &times) != nil || times.Current == nil; {
 	case silent && !want.lenient:
-		return &ForkError{fork, "or else it cannot say so, since it does not serve eth_config"}
+		return &ForkError{fork, want.blobLimit, "or else it cannot say so, since it does not serve eth_config"}
 	case !silent && !times.has(want.at):
-		return &ForkError{fork, "its schedule has no fork at " + time.Unix(want.at, 0).UTC().Format(time.RFC3339)}
+		return &ForkError{fork, want.blobLimit, "its schedule has no fork at " + time.Unix(want.at, 0).UTC().Format(time.RFC3339)}
 	}
 	s.upgrades[node].Store(&upgraded{want, time.Now().Add(pingEvery)})
 	return nil
@@ -100,10 +113,10 @@ func PingFor(ctx context.Context, address string, network *eth.Network, slot auc
 	return ping(ctx, address, fork, UpgradeFor(network, slot))
 }
 
-// Unready returns the first fork after a slot's that a node does not know, or nil.
+// Unready returns the first fork or blob limit after a slot's that a node does not know, or nil.
 func Unready(ctx context.Context, address string, network *eth.Network, slot auction.Slot) *ForkError {
-	for fork := range eth.Forks() {
-		if start := network.Current().Start(fork); start > network.Epoch(slot) && start != eth.Never {
+	for _, start := range network.Current().Changes() {
+		if start > network.Epoch(slot) {
 			if unknown, is := errors.AsType[*ForkError](PingFor(ctx, address, network, auction.Slot(start*network.SlotsPerEpoch))); is {
 				return unknown
 			}

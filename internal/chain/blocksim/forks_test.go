@@ -81,3 +81,16 @@ func TestANodeWithGloassMethodMustHaveItsDateToo(t *testing.T) {
 	require.NotNil(t, unready(without))
 	require.ErrorContains(t, unready(without), "gloas: its schedule has no fork at")
 }
+
+func TestANodeMustHaveTheDateOfANewBlobLimit(t *testing.T) {
+	genesis := time.Now()
+	network, without := ethtest.Network(eth.Fulu, genesis, 12*time.Second), ethtest.Network(eth.Fulu, genesis, 12*time.Second)
+	network.BlobSchedule = append(network.BlobSchedule, eth.BlobLimit{Epoch: 3, MaxBlobs: 32})
+	for knows, ready := range map[*eth.Network]bool{network: true, without: false} {
+		node := httptest.NewServer(chain.Simulator{Network: func() *eth.Network { return knows }})
+		defer node.Close()
+		require.Equal(t, ready, Unready(t.Context(), node.URL, network, 1) == nil)
+		require.NoError(t, PingFor(t.Context(), node.URL, network, 3*32-1))
+		require.Equal(t, ready, PingFor(t.Context(), node.URL, network, 3*32) == nil)
+	}
+}

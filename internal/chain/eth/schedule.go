@@ -1,5 +1,7 @@
 package eth
 
+import "slices"
+
 // Never is the epoch of a fork that is not scheduled.
 const Never = ^uint64(0)
 
@@ -48,4 +50,16 @@ func (s *Schedule) ForkIn(epoch uint64) Fork {
 		}
 	}
 	return 0
+}
+
+// Changes returns the epochs at which the rules for blocks change, in order: those of forks, and of new blob limits.
+func (s *Schedule) Changes() (epochs []uint64) {
+	for _, at := range s.Forks {
+		epochs = append(epochs, at.Epoch)
+	}
+	for _, limit := range s.BlobSchedule {
+		epochs = append(epochs, max(limit.Epoch, s.Start(Fulu)))
+	}
+	slices.Sort(epochs)
+	return slices.DeleteFunc(slices.Compact(epochs), func(epoch uint64) bool { return epoch == Never })
 }

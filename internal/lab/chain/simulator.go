@@ -83,9 +83,8 @@ func (s Simulator) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func forkTimes(network *eth.Network) object {
 	times := object{"current": object{"activationTime": 0}, "next": nil, "last": nil}
-	for fork := range eth.Forks() {
-		epoch := network.Start(fork)
-		if epoch == eth.Never || epoch == 0 {
+	for _, epoch := range network.Changes() {
+		if epoch == 0 {
 			continue
 		}
 		at := network.SlotStart(auction.Slot(epoch * network.SlotsPerEpoch))

@@ -1,4 +1,4 @@
-# L16: one dehydrated bid for an old slot emptied a gateway's cache
+# L20: one dehydrated bid for an old slot emptied a gateway's cache
 
 **How it showed.** A tester (a model) sent a bid that was two slots old between two current ones, on a running gateway. A transaction of 100 ms before was `unknown_key`. v0.6.0 did not do that.
 
