@@ -173,3 +173,18 @@ func TestTheDutiesEpochGoesByTwoOfTheClockThePeersAndTheNode(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyANodeWithoutVersion2GivesVersion1sDutiesInGloas(t *testing.T) {
+	for status, fallsBack := range map[int]bool{http.StatusNotFound: true, http.StatusServiceUnavailable: false, http.StatusTooManyRequests: false} {
+		synctest.Test(t, func(t *testing.T) {
+			plan := newPlan(t, chain.Script{SlotsPerEpoch: 2, GloasEpoch: 1}, 1)
+			_, node := startNode(t, plan, chain.ServerOptions{})
+			client, viewAt := follow(t, overlaid(node, map[string]http.HandlerFunc{
+				"/eth/v2/validator/duties/proposer/{epoch}": func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) },
+			}))
+			viewAt(plan.Slot(2).Start)
+			_, err := client.feeds[0].node.duties(t.Context(), client.Network(), 1)
+			require.Equal(t, fallsBack, err == nil, status)
+		})
+	}
+}

@@ -80,6 +80,9 @@ func (e *attributesEvent) attributes() eth.Attributes {
 	}
 }
 
+// droppedTopic stands for the comment that Lighthouse sends in place of events that it has dropped.
+const droppedTopic = ":error"
+
 // readEvents passes on each server-sent event, until the stream or handle fails.
 func readEvents(stream io.Reader, handle func(topic string, data []byte) error) error {
 	lines := bufio.NewScanner(stream)
@@ -94,6 +97,10 @@ func readEvents(stream io.Reader, handle func(topic string, data []byte) error) 
 		case string(field) == "data":
 			if data = append(data, value...); len(data) > maxEventSize {
 				return bufio.ErrTooLong
+			}
+		case len(field) == 0 && bytes.HasPrefix(bytes.TrimSpace(value), []byte("error")):
+			if err := handle(droppedTopic, value); err != nil {
+				return err
 			}
 		case len(lines.Bytes()) == 0 && len(data) > 0:
 			if err := handle(topic, data); err != nil {

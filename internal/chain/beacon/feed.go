@@ -74,6 +74,8 @@ func (f *feed) rebranch() {
 // apply takes in one event.
 func (f *feed) apply(network *eth.Network, topic string, data []byte) error {
 	switch topic {
+	case droppedTopic:
+		return errors.New("the node has dropped some events")
 	case "head":
 		var e headEvent
 		if err := json.Unmarshal(data, &e); err != nil {

@@ -209,10 +209,16 @@ func (n *node) duties(ctx context.Context, network *eth.Network, epoch uint64) (
 	ask := func(version int) error {
 		return n.call(ctx, http.MethodGet, fmt.Sprintf("/eth/v%d/validator/duties/proposer/%d", version, epoch), nil, &reply)
 	}
-	if !network.InGloas(auction.Slot(epoch*network.SlotsPerEpoch)) || ask(2) != nil {
-		if err := ask(1); err != nil {
-			return nil, err
-		}
+	var err error
+	inGloas := network.InGloas(auction.Slot(epoch * network.SlotsPerEpoch))
+	if inGloas {
+		err = ask(2)
+	}
+	if !inGloas || lacksCall(err) {
+		err = ask(1)
+	}
+	if err != nil {
+		return nil, err
 	}
 	duties := make([]Duty, len(reply.Data))
 	for i, row := range reply.Data {

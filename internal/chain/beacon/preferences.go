@@ -105,7 +105,10 @@ func (c *Client) listenToPreferences(ctx context.Context, f *feed, to Preferred)
 	latest := time.Now()
 	err = readEvents(stream, func(topic string, data []byte) error {
 		heard()
-		if topic == preferencesTopic {
+		switch topic {
+		case droppedTopic:
+			go c.recallPreferences(listening, f, take)
+		case preferencesTopic:
 			latest = time.Now()
 			var e struct{ Data json.RawMessage }
 			_ = json.Unmarshal(data, &e) // what is unreadable is reported as that by its worker
