@@ -67,10 +67,26 @@ func TestTheRecordOfABlockBidSeveralTimesIsTheOneSigned(t *testing.T) {
 
 	path := fmt.Sprint(deliveredPath, "?slot=", slot.Number)
 	require.Equal(t, []string{"3000"}, n.valuesAt(t, path, usEast, tokyo))
-	require.Contains(t, string(n.insist(t, usEast, path, jsonType, nil).body), `"value_inferred":true`)
+	require.NotContains(t, string(n.insist(t, usEast, path, jsonType, nil).body), "value_inferred")
 	saved, err := builder.Dialer{}.SavedBid(t.Context(), n.Relays()[usWest].URL, firstBuilder, slot.Number, header.BlockHash())
 	require.NoError(t, err)
 	require.Equal(t, n.valuedAt(t, block, 3000).SSZ(), saved)
+
+	t.Run("and has no value if a stranger was served another", func(t *testing.T) {
+		slot = n.nextAuction()
+		parent = slot.Final()
+		block = n.submission(parent, 4000)
+		bid(usEast, 1000)
+		time.Sleep(settleTime)
+		header = n.header(t, euNorth, parent)
+		bid(usEast, 4000)
+		time.Sleep(settleTime)
+		require.Equal(t, auction.Wei(4000), n.header(t, euWest, parent).Value())
+		n.propose(t, tokyo, parent, header)
+		row := string(n.insist(t, usEast, fmt.Sprint(deliveredPath, "?slot=", slot.Number), jsonType, nil).body)
+		require.NotContains(t, row, `"value"`)
+		require.Contains(t, row, `"value_inferred":true,"likely_value":"4000"`)
+	})
 }
 
 func TestAVoterCutOffFromOtherRegionsServesThroughItsFollower(t *testing.T) {

@@ -6,7 +6,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 
 - `TestFaults` failed once with no violation, as P5 had no evidence (seed 980682786, on overloaded cores). Good runs of that scenario judge only one to four rounds of `settled_agreement`, so a slow one may judge none.
 - Two Gloas bids at a healthy relay had no answer for 8 s, on overloaded cores. A bid now [has a deadline](bugs/h2-unanswered-bids.md).
-- One `top_bid` frame was never sent after a reorg, on overloaded cores.
 - After a pause of 9 s, a relay said `abandoned_parent` for a slot with no reorg, past its deadline.
 - Gloas header requests that came over a third of a slot early took 200 to 450 ms, and some were then refused.
 - Healthy relays refused some dated headers as unproved while another relay exited or flapped, on overloaded cores.

@@ -36,6 +36,10 @@ type driver struct {
 	inboxMu sync.Mutex
 	inbox   []node.Received
 
+	// served has the bids whose headers have left since the node's last event.
+	servedMu sync.Mutex
+	served   []*auction.Bid
+
 	mu          sync.Mutex
 	epochs      *membership.Epochs
 	timer       *time.Timer
@@ -91,6 +95,20 @@ func (d *driver) apply(event node.Event) {
 	})
 }
 
+// serving has the node learn of a header before any event that follows from it, with no wait for the lock.
+func (d *driver) serving(bid *auction.Bid) {
+	d.servedMu.Lock()
+	defer d.servedMu.Unlock()
+	d.served = append(d.served, bid)
+}
+
+func (d *driver) takeServed() (bids []*auction.Bid) {
+	d.servedMu.Lock()
+	defer d.servedMu.Unlock()
+	bids, d.served = d.served, nil
+	return bids
+}
+
 // post leaves a peer's message for readInbox.
 func (d *driver) post(m node.Received) {
 	d.inboxMu.Lock()
@@ -128,6 +146,10 @@ func (d *driver) look(look func(*membership.Epochs, node.Time)) {
 	defer guard.Fatal()
 	now := d.now()
 	d.collect()
+	for _, bid := range d.takeServed() {
+		d.dispatch(d.epochs.Step(now, node.Served{Bid: bid}))
+		d.publish(d.epochs.Snapshot())
+	}
 	look(d.epochs, now)
 	if wake := d.epochs.NextWake(); wake != d.timerAt {
 		d.timerAt = wake

@@ -107,7 +107,7 @@ func (r *Relay) perform(effect host.Effect) {
 		r.verdicts.Vacated(e.Key)
 	case delivery.Delivered:
 		go r.recordDelivery(e)
-		r.log.Info("block published", "slot", e.Bid.Key.Slot, "block", e.Bid.Rank.BlockHash.String(), "wei", e.Bid.Rank.Value.String())
+		r.log.Info("block published", "slot", e.Bid.Key.Slot, "block", e.Bid.Rank.BlockHash.String(), "wei", e.Bid.Rank.Value.String(), "inferred", e.Inferred)
 	case delivery.InvalidPayload:
 		go r.suspendBuilder(e.Bid.Rank.Builder, e.Bid.Key.Slot, e.Detail)
 	case window.Forget:

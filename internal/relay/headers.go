@@ -45,11 +45,10 @@ func (r *Relay) header(ctx context.Context, q headers.Query) (*eth.SignedBuilder
 	if err := cmp.Or(asError(r.grounds(*bid).WhyNotSell(bid)), asError(q.Vet(winner)), r.treasury.WhyNotSign(bid.Key, header), r.checkWishes(bid.Key, header)); err != nil {
 		return nil, err
 	}
-	if h := &r.headers; h.lastServed.Swap(bid) != bid {
-		go func() { // for the record, should its block be bid again
-			r.driver.step(node.Served{Bid: bid})
-			r.ledger.Served(bid)
-		}()
+	if h := &r.headers; h.lastServed.Load() != bid { // for the record, should its block be bid again
+		r.driver.serving(bid)
+		h.lastServed.Store(bid)
+		go r.ledger.Served(bid)
 	}
 	return header, nil
 }

@@ -108,17 +108,19 @@ func (r *Relay) awaitLull(ctx context.Context) {
 // recordDelivery is called both where the proposer asked and where the block was
 // published, so that the record outlives either relay.
 func (r *Relay) recordDelivery(e delivery.Delivered) {
-	bid, record := e.Bid, r.ledger.Deliver
+	var err error
 	switch {
 	case e.TraceOnly:
-		record = r.ledger.EstimateTrace
+		err = r.ledger.EstimateTrace(e.Bid, e.Inferred)
 	case e.Doubtful:
-		record = r.ledger.Estimate
+		err = r.ledger.Estimate(e.Bid, e.Inferred)
 	case e.Inferred:
-		record = r.ledger.Infer
+		err = r.ledger.Infer(e.Bid)
+	default:
+		err = r.ledger.Deliver(e.Bid)
 	}
-	if err := record(bid); err != nil {
-		r.log.Warn("could not record a delivered block yet", "slot", bid.Key.Slot, "error", err)
+	if err != nil {
+		r.log.Warn("could not record a delivered block yet", "slot", e.Bid.Key.Slot, "error", err)
 	}
 }
 

@@ -1,4 +1,4 @@
-# T11: a delivered row's value was below or above the signed one (a row now says when it is inferred)
+# T11: a delivered row's value was below or above the signed one (fixed: a row states only a value that is sure)
 
 **Found by** reading the code, and then shown by the tester of the core (a model), on running relays of 5c96102.
 
@@ -60,7 +60,7 @@ A builder whose block pays just what it bids, as rbuilder's do, never has a mark
 The row's new mark is 1 in the field for marks, so the format is the same. An earlier release lists such a row as it does any other.
 
 One value for each block would end the question, and delete all of this. But the manual has always let a block pay more than it bids, and P2 has an acknowledged raise served.
-So the raise would have to be refused, and programs that send one would break. `TestTheRecordIsTheSignedValueThoughNothingMarksTheHigher` shows an inferred row that differs, and is expected to fail.
+So the raise would have to be refused, and programs that send one would break. `TestTheRecordIsTheSignedValueThoughNothingMarksTheHigher` showed an inferred row that differs.
 
 **Tests of the first fix.** `TestTheRecordIsNotAValueBidAfterARelayDied`, `TestTheRecordIsNotAValueBidWhileARelayRestarted`, `TestARelayGivesItsHistoryOnlyWithWhatItServed`, `TestTheRelayThatServedABetterBidRaisesAnEstimate` and `TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid`. `TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid` had the cut-off relay serve the higher bid. It now signs whichever that relay serves, and fails if staged copies count.
 `TestTheRecordIsTheSignedValueThoughAnotherRelayIsDown` and `TestTheRecordIsTheRaiseThatADeadRelayServed` show the two sides of the note.
@@ -99,4 +99,25 @@ One block was then bid at two values from two regions, in 20 simulated runs:
 
 It was not kept. It would also refuse the raises that v0.6.0's manual allows.
 
-**Left to try.** The store could refuse the second value, which would outlast restarts, and a holder could tell the entry relay why. A wiped holder must then hold nothing until the slot is over. Gloas bids under a cap need the rule too.
+**Third fix.** While one block may be served at two values, no relay can know which was signed (the first way, above). So there are only three choices:
+
+| Choice | What it costs |
+|---|---|
+| Refuse a block's second value, durably. Not built beyond the sixth attempt | A builder could not raise or lower a block, so a worse block could win. Money would be lost for the sake of a record |
+| Take both, and serve only the first that a quorum has noted. Not built | P2 and P7 then leave no header to serve, so the slot is unsold. Every header waits for a round trip |
+| State no value unless it is sure. We chose this | Such a row lacks a standard field |
+
+A row whose value is in doubt now has `likely_value` and no `value`, and a verdict's `delivered` has none. That needs no level, and mends stored rows too.
+So that this is rare, a value is now sure whenever no other can have been served, by the same accounts and notes that chose the likely one. Four changes let that be relied on:
+
+- The node learns that a header is served before the header leaves. A goroutine used to tell it, and could come after the claim.
+- A staged copy carries the mark too, so a bid that only a dead relay knew to be valid can be ruled out.
+- A recording that is in doubt waits its full second for every relay.
+- From level 7 an estimate whose value is sure, as a Gloas block's usually is, has a mark of its own. At level 6 it has no `value`.
+
+The simulator now checks estimates too: no row that states a value may have another than was signed, under any fault.
+`TestTheRecordOfABlockBidSeveralTimesIsTheOneSigned` shows both sides on running relays, and `TestTheValueIsStatedIfNoOtherWasServed` the sure one. `TestNoValueIsStatedIfADeadRelayMayHaveServedAnUnmarkedOne` replaces the expected failure.
+
+**Its cost.** A proposer that polls, gets both values and signs the last used to have a row that was right by a guess. It now has none. So the control of the tester's case `known-6`, which does that, fails.
+Its replacement signs either value, with the same requests. The earlier code fails it, with 9 for 5. relayscan reads a missing value as zero, and a client that requires the field cannot parse that page.
+A builder that bids each block once meets this only after faults that leave no quorum to vouch for the slot.

@@ -10,4 +10,4 @@
 
 **Cost.** A relay that is cut off, and has not heard of the auction, refuses a block after 3 s in place of 400 ms.
 
-The same tester once missed a `top_bid` frame after a reorg. [L5](l5-top-bid-after-two-reorgs.md) has since changed that code. Reading it found no way to lose a frame, so that stays among the [leads](../leads.md).
+The same tester once missed a `top_bid` frame after a reorg. That run was not kept, but random reorgs showed [one way to lose one](l17-top-bid-after-a-twin.md).

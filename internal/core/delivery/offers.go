@@ -159,25 +159,34 @@ func (s *search) offer(bid *auction.Bid) (all message.Offer) {
 	return all
 }
 
-// lastOffered returns the best bid that some relay may have served, and whose replacement none has. It may be nil.
-func (d *Deliverer) lastOffered(s *search) *auction.Bid {
+// wasGiven reports whether a relay has served a bid, or has announced that it will and cannot say.
+func (s *search) wasGiven(bid *auction.Bid) bool {
 	absent := func(run message.Server) bool {
 		reply := s.replies[run.Relay]
 		return reply == nil || !reply.Remembers && (reply.History == nil || reply.History.Boot != run.Boot)
 	}
-	offers, given, latest := map[*auction.Bid]message.Offer{}, map[*auction.Bid]bool{}, map[auction.PublicKey]uint64{}
+	o := s.offer(bid)
+	return s.wasServed(bid) || slices.ContainsFunc(o.Servers, absent)
+}
+
+func (d *Deliverer) mayHaveServed(s *search, bid *auction.Bid) bool {
+	o := s.offer(bid)
+	allPresent, allNoted := d.everyRelay(s.remembers), d.Roster.IsQuorum(s.keepsNotes)
+	ruledOut := allPresent || allNoted && o.Marked && !o.Unmarked
+	return s.wasGiven(bid) || !ruledOut && d.absentMayHaveServed(s, bid)
+}
+
+// lastOffered returns the best bid that some relay may have served, and whose replacement none has. It may be nil.
+func (d *Deliverer) lastOffered(s *search) *auction.Bid {
+	latest := map[auction.PublicKey]uint64{}
 	for _, bid := range s.bids {
-		o := s.offer(bid)
-		offers[bid], given[bid] = o, s.wasServed(bid) || slices.ContainsFunc(o.Servers, absent)
-		if given[bid] && o.Sequence != firm {
+		if o := s.offer(bid); s.wasGiven(bid) && o.Sequence != firm {
 			latest[bid.Rank.Builder] = max(latest[bid.Rank.Builder], o.Sequence)
 		}
 	}
-	allPresent, allNoted := d.everyRelay(s.remembers), d.Roster.IsQuorum(s.keepsNotes)
 	return s.best(func(bid *auction.Bid) bool {
-		o := offers[bid]
+		o := s.offer(bid)
 		replaced := o.Sequence != 0 && o.Sequence < latest[bid.Rank.Builder]
-		ruledOut := allPresent || allNoted && o.Marked && !o.Unmarked
-		return !replaced && (given[bid] || !ruledOut && d.absentMayHaveServed(s, bid))
+		return !replaced && d.mayHaveServed(s, bid)
 	})
 }

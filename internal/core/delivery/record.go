@@ -24,7 +24,7 @@ const (
 //
 // A relay that is silent or has restarted may have served any that it had announced (offers.go), or that needed no announcing
 // and came before it was gone (absent.go). So a relay that knows less names a higher bid, and of two records the lower is truer.
-// Nobody can see which header a proposer took, so a record that had several values to choose from says that.
+// Nobody can see which header a proposer took, so the value is unknown if several may have been served.
 // Only a bid that is known to be valid is recorded (but see unmarked.go), so one that could be too low says so.
 type recording struct {
 	search    *search
@@ -132,24 +132,28 @@ func (d *Deliverer) signedFor(r *recording) *auction.Bid {
 	case !d.Roster.IsQuorum(s.intact):
 		return nil
 	case len(s.bids) > 1:
-		if bid := d.lastOffered(s); bid == nil || !s.wasServed(bid) {
+		if bid := d.lastOffered(s); bid == nil || !s.wasServed(bid) || d.infers(r, bid) {
 			return nil
 		}
 	}
 	return cmp.Or(d.lastOffered(s), s.bids[0])
 }
 
-// infers reports whether the signed block fits, or may fit, a bid of another value than the one chosen.
+// infers reports whether the block may have been signed at another value than the one chosen.
 func (d *Deliverer) infers(r *recording, chosen *auction.Bid) bool {
 	s := r.candidates()
 	differs := func(bid *auction.Bid) bool { return bid.Rank.Value != chosen.Rank.Value }
-	if slices.ContainsFunc(s.bids, differs) {
+	// If nobody seems to have served the chosen one either, some relay's account is missing.
+	rival := func(bid *auction.Bid) bool {
+		return differs(bid) && (d.mayHaveServed(s, bid) || !d.mayHaveServed(s, chosen))
+	}
+	if slices.ContainsFunc(s.bids, rival) {
 		return true
 	}
 	if r.worth != (auction.Span{}) && r.worth.Has(chosen.Rank.Value) || d.everyRelay(s.replied) {
 		return false
 	}
-	return !d.Roster.IsQuorum(s.intact) || slices.ContainsFunc(s.copies, func(held replica) bool { return differs(held.bid) })
+	return !d.Roster.IsQuorum(s.intact) || slices.ContainsFunc(s.copies, func(held replica) bool { return rival(held.bid) })
 }
 
 func (s *search) wasServed(bid *auction.Bid) bool {

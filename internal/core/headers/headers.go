@@ -203,8 +203,11 @@ func (s *Server) announceLeader(a *window.Auction) {
 
 // isNewlyVacant reports whether an empty auction may have lost a bid, which another relay or an earlier run may have announced.
 func (s *Server) isNewlyVacant(a *window.Auction, last *auction.Bid) bool {
+	if last != nil && last.Key != a.Key { // subscribers know only the parent hash, which a reorg has kept
+		return true
+	}
 	if last.Replaceable() {
-		return !last.IsCut() || last.Key != a.Key
+		return !last.IsCut()
 	}
 	return slices.ContainsFunc(a.Lanes(), func(lane *register.Register) bool { return lane.Winner(s.host.NetworkTime, s.host.Now).Bid != nil })
 }

@@ -16,3 +16,11 @@ func TestARelayThatNeverSawTheWithdrawnBidAnnouncesTheVacancyOnce(t *testing.T) 
 	require.Contains(t, r.at(start).refresh().host.Finish(nil), Vacant{key})
 	require.NotContains(t, r.at(start).refresh().host.Finish(nil), Vacant{key})
 }
+
+func TestAReorgThatKeepsTheParentHashEndsTheFirmLeader(t *testing.T) {
+	r, abandoned := newRelay(), key
+	abandoned.Attributes[0]++
+	r.leaders[key.Bare()] = &auction.Bid{Key: abandoned}
+	require.Contains(t, r.at(start).refresh().host.Finish(nil), Vacant{key})
+	require.NotContains(t, r.at(start).refresh().host.Finish(nil), Vacant{key})
+}

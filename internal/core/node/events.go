@@ -50,6 +50,7 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	case Left:
 		n.admission.Left(e.Request, e.Bytes)
 	case Staged:
+		e.Upload.Bid = n.delivery.Mark(e.Upload.Bid)
 		n.staged(e)
 	case Shipped:
 		n.admission.Shipped(e.Bid, e.Bytes)

@@ -191,9 +191,8 @@ func (n *Node) handlePayload(from host.Route, m message.Message, bid *auction.Bi
 		if bid = bid.AsPledged(m.Pledged); bid.Pledged && !n.collateral.Takes(bid) || m.Staged && !n.collateral.Stages(bid) {
 			return
 		}
-		if bid = bid.Marked(m.Raises); !m.Staged {
-			n.delivery.Vouched(bid)
-		}
+		bid = bid.Marked(m.Raises)
+		n.delivery.Vouched(bid)
 		n.delivery.Copied(bid)
 		n.replication.OnCopy(m, bid)
 	default:

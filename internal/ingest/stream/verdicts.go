@@ -12,7 +12,7 @@ type Verdicts struct {
 	// Unattributed has the refused bids whose traces the builder signed, but which came from an address
 	// that is not known to be its own. Whoever has seen a signed trace can send it again, with any payload.
 	Unattributed []Verdict `json:"unattributed"`
-	// Delivered is the bid that the network delivered in the slot, if the relay knows of one.
+	// Delivered is the bid that the network delivered in the slot, if the relay knows of one. It has no Value if that cannot be known.
 	Delivered *Rival `json:"delivered,omitempty"`
 	// Gaps is empty if the lists are complete.
 	Gaps []Gap `json:"gaps"`
@@ -52,7 +52,7 @@ type Rival struct {
 	ParentHash string `json:"parent_hash"`
 	BlockHash  string `json:"block_hash"`
 	Builder    string `json:"builder_pubkey"`
-	Value      string `json:"value"`
+	Value      string `json:"value,omitempty"`
 	BestAt     int64  `json:"best_at_ms,omitempty"`
 }
 

@@ -64,6 +64,8 @@ type bid struct {
 	// recorder is the first relay to record it as delivered.
 	recorder   *relay
 	recordedAt time.Duration
+	// valueStated is set once a row for it is not inferred.
+	valueStated bool
 }
 
 func (b *bid) acked() bool { return b.ackedAt != never }

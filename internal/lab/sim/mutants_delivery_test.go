@@ -103,7 +103,7 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a copy says that its bid is a raise", Recorded, "node/node.go",
-		"if bid = bid.Marked(m.Raises); !m.Staged {", "if false {",
+		"bid = bid.Marked(m.Raises)\n\t\tn.delivery.Vouched(bid)", "",
 	},
 	{
 		"a quorum notes a raise before it is served", Recorded, "delivery/offers.go",

@@ -144,6 +144,7 @@ func (w *world) checkRecord(p *process, row delivery.Delivered) {
 	signed, recorded := w.ledger.released[turnOf(row.Bid.Key)], w.ledger.recordedAs(row)
 	w.logf("%v records %v", p, recorded)
 	w.ledger.recorded = append(w.ledger.recorded, recorded)
+	recorded.valueStated = recorded.valueStated || !row.Inferred
 	if recorded.recorder == nil {
 		recorded.recorder, recorded.recordedAt = p.relay, w.now
 	}
@@ -162,7 +163,7 @@ func (w *world) checkRecord(p *process, row delivery.Delivered) {
 	switch {
 	case !signed.broadcast && !signed.swallowed || recorded.Rank.BlockHash != signed.BlockHash:
 		w.violate(Recorded, "%v recorded %v, which was not published", p, recorded)
-	case !row.Inferred && !row.Doubtful && recorded.Rank.Value != signed.bid.Rank.Value:
+	case !row.Inferred && recorded.Rank.Value != signed.bid.Rank.Value:
 		w.violate(Recorded, "%v is sure of %v, but the proposer signed %v", p, recorded, signed.bid)
 	case !w.net.stormy.absentSince(since) || w.net.off || w.rosters.changing:
 	case signed.bid.Rank.Beats(&recorded.Rank) && !replaces && w.isQuorum(intact):

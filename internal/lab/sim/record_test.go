@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"fmt"
 	"reflect"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
@@ -285,15 +283,30 @@ func TestTheRecordIsTheSignedValueThoughTwoValuesEnteredAtOnce(t *testing.T) {
 	tell(t, func(s story) { s.recordedOnly(s.enterAtOnce(true)) })
 }
 
-// The row says that its value is inferred, as every story checks.
-func TestTheRecordIsTheSignedValueThoughNothingMarksTheHigher(t *testing.T) {
-	var breach error
+func TestNoValueIsStatedIfADeadRelayMayHaveServedAnUnmarkedOne(t *testing.T) {
 	tell(t, func(s story) {
-		if first := s.enterAtOnce(false); s.ledger.recorded[0] != first {
-			breach = fmt.Errorf("the proposer signed %v, and the record is %v", first, s.ledger.recorded[0])
-		}
+		s.enterAtOnce(false)
+		require.False(t, s.statesAValue())
 	})
-	knownbug.Expect(t, "T11", breach)
+}
+
+func (s story) statesAValue() bool {
+	return slices.ContainsFunc(s.ledger.recorded, func(b *bid) bool { return b.valueStated })
+}
+
+func TestTheValueIsStatedIfNoOtherWasServed(t *testing.T) {
+	t.Run("as every relay says", func(t *testing.T) {
+		tellInSlotsOf(t, 6*time.Second, func(s story) {
+			s.recordsInTheEnd(s.lowerOneBlock(false))
+			require.True(t, s.statesAValue())
+		})
+	})
+	t.Run("as the notes show", func(t *testing.T) {
+		tell(t, func(s story) {
+			s.enterAtOnce(true)
+			require.True(t, s.statesAValue())
+		})
+	})
 }
 
 func TestAValueThatFailedSimulationIsNotRecordedThoughOnlyADeadRelayKnewThat(t *testing.T) {
@@ -354,5 +367,6 @@ func TestNoRelayIsSureOfTheValueIfAStrangerWasServedAnother(t *testing.T) {
 		s.runUntil(s.slotStart(signed.Key.Slot))
 		s.delivers(s.follower(tokyo), signed, 2*deliveryLimit)
 		require.NotEmpty(t, s.ledger.recorded)
+		require.False(t, s.statesAValue())
 	})
 }

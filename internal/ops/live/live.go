@@ -78,11 +78,12 @@ type scene struct {
 }
 
 type winner struct {
-	Slot    auction.Slot `json:"slot"`
-	Block   string       `json:"block"`
-	Builder string       `json:"builder"`
-	Ether   float64      `json:"ether"`
-	NumTx   uint64       `json:"num_tx"`
+	Slot     auction.Slot `json:"slot"`
+	Block    string       `json:"block"`
+	Builder  string       `json:"builder"`
+	Ether    float64      `json:"ether"`
+	NumTx    uint64       `json:"num_tx"`
+	Inferred bool         `json:"value_inferred,omitempty"`
 	// Outcome says whether the next slot built on the block, as far as this relay remembers.
 	Outcome slots.Outcome `json:"outcome"`
 }
@@ -99,7 +100,7 @@ func (p *Page) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	for _, row := range rows {
 		s.Winners = append(s.Winners, winner{
 			Slot: row.Key.Slot, Block: row.Rank.BlockHash.String(), Builder: p.builderName(row.Rank.Builder),
-			Ether: ether(row.Rank.Value), NumTx: row.NumTx, Outcome: c.Slots.OutcomeOf(row),
+			Ether: ether(row.Rank.Value), Inferred: row.IsInferred(), NumTx: row.NumTx, Outcome: c.Slots.OutcomeOf(row),
 		})
 	}
 	status.WriteJSON(w, s)

@@ -35,7 +35,7 @@ func TestAPublishedPayloadThatNoNodeImportsIsMissed(t *testing.T) {
 	r.Published(ours, 0, auction.Relayed, "")
 	r.Unimported(slot, true)
 	require.Equal(t, Missed, tell(t, r).Outcome)
-	r.sale = new(bidOf(key, ours.Rank))
+	r.sale = &Winner{Bid: bidOf(key, ours.Rank), Signed: true}
 	require.Equal(t, Delivered, tell(t, r).Outcome)
 }
 

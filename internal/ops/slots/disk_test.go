@@ -80,7 +80,7 @@ func TestFormat1IsReadUnlessItIsDamaged(t *testing.T) {
 			continue
 		}
 		require.Equal(t, "192.0.2.0/24 mev-boost/1.9", story.headers()[0].item.Caller.String())
-		require.Equal(t, &Winner{bidOf(key, ours.Rank), true}, story.Winner)
+		require.Equal(t, &Winner{Bid: bidOf(key, ours.Rank), Signed: true}, story.Winner)
 		r.saveAgain(slot)
 		r.keeper(dir).save()
 		again, err := os.ReadFile(r.keeper(dir).path(slot))

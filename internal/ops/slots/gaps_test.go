@@ -62,7 +62,7 @@ func TestAReorgAfterTheAuctionLeavesItsBestBid(t *testing.T) {
 	r.Leading(ours)
 	r.now = r.now.Add(11 * time.Second)
 	r.Observe(auction.FeedView{Words: []auction.Word{{Key: key, Stance: auction.Orphaned}}})
-	require.Equal(t, &Winner{bidOf(key, ours.Rank), false}, tell(t, r).Winner)
+	require.Equal(t, &Winner{Bid: bidOf(key, ours.Rank)}, tell(t, r).Winner)
 }
 
 func TestASlotThatHasYetToComeIsNotCalledOld(t *testing.T) {
@@ -97,7 +97,7 @@ func TestABlockIsMissedIfMostRelaysSeeTheChainGoOnWithoutIt(t *testing.T) {
 		r := newRelay()
 		r.nextBuildsOn(block)
 		r.Observe(auction.FeedView{Openings: []auction.Opening{{Key: auction.Key{Slot: slot + 1, Parent: key.Parent}}}})
-		r.sale = new(bidOf(key, ours.Rank))
+		r.sale = &Winner{Bid: bidOf(key, ours.Rank), Signed: true}
 		return r
 	}
 	require.True(t, tell(t, without()).disputed, "so its review asks the others")

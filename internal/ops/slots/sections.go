@@ -41,6 +41,8 @@ func (i *item) add(format string, args ...any) {
 // headline says who won, and for how much.
 func (s *Story) headline() string {
 	switch w := s.Winner; {
+	case w != nil && w.Inferred:
+		return fmt.Sprintf("%s won, probably with %s", s.builder(w.Builder), roughEther(w.Value))
 	case w != nil && w.Signed:
 		return fmt.Sprintf("%s won with %s", s.builder(w.Builder), roughEther(w.Value))
 	case w != nil:

@@ -38,7 +38,7 @@ type relay struct {
 	*Recorder
 	now time.Time
 	// sale is what its ledger has for the slot.
-	sale *Bid
+	sale *Winner
 }
 
 func newRelay() *relay {
@@ -238,11 +238,11 @@ func TestADeliveryIsToldThoughItsPublisherHasForgotten(t *testing.T) {
 	bystander, restarted := newRelay(), newRelay()
 	restarted.restart()
 	for r, outcome := range map[*relay]Outcome{bystander: Delivered, restarted: Unknown} {
-		r.now, r.sale = network.SlotStart(slot+1), new(bidOf(key, ours.Rank))
+		r.now, r.sale = network.SlotStart(slot+1), &Winner{Bid: bidOf(key, ours.Rank), Signed: true}
 		story := tell(t, r)
 		require.Equal(t, outcome, story.Outcome)
 		require.Contains(t, story.Cause, "published")
-		require.Equal(t, &Winner{*r.sale, true}, story.Winner)
+		require.Equal(t, r.sale, story.Winner)
 	}
 
 	bystander.nextBuildsOn(key.Parent)

@@ -62,7 +62,7 @@ type Story struct {
 	disputed bool
 	lead     int
 	// sale is the bid that the ledger has as delivered, if any.
-	sale *Bid
+	sale *Winner
 }
 
 // Witness is one relay's record.
@@ -201,7 +201,7 @@ func (s *Story) judge(over bool) {
 	s.Outcome, s.Cause = s.verdict()
 	s.Winner = s.winner()
 	if s.sale != nil {
-		s.Winner = &Winner{*s.sale, true}
+		s.Winner = s.sale
 	}
 	switch doubt := s.doubt(); {
 	case !over && len(s.Witnesses) == 0 && s.sale == nil:

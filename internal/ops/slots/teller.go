@@ -55,11 +55,15 @@ func (t *Teller) Tell(ctx context.Context, span Span) (stories Stories) {
 }
 
 // sale returns the ledger's bid for a slot, or nil. Unlike the records, it outlives restarts and the relay that published.
-func (t *Teller) sale(slot auction.Slot) *Bid {
+func (t *Teller) sale(slot auction.Slot) *Winner {
 	if row, found := t.delivered(slot); found {
-		return new(bidOf(row.Key, row.Rank))
+		return saleOf(row)
 	}
 	return nil
+}
+
+func saleOf(row ledger.Row) *Winner {
+	return &Winner{Bid: bidOf(row.Key, row.Rank), Signed: true, Inferred: row.IsInferred()}
 }
 
 func (t *Teller) name(story *Story, bid Bid) {
@@ -127,7 +131,7 @@ func mostAnnounced(replies []survey.Reply[[]Record], parent common.Hash) bool {
 	return 2*announced > len(replies)
 }
 
-func (r *Recorder) story(slot auction.Slot, sale *Bid, replies []survey.Reply[[]Record]) Story {
+func (r *Recorder) story(slot auction.Slot, sale *Winner, replies []survey.Reply[[]Record]) Story {
 	s := Story{Slot: slot, Start: r.network.SlotStart(slot), Witnesses: []Witness{}, Silent: []string{}, Blank: []string{}, Builders: map[string]string{}}
 	s.sale, s.due = sale, status.InMillis(r.network.AttestationsDue(slot)-r.network.SlotDuration/24)
 	for _, reply := range replies {
@@ -143,7 +147,7 @@ func (r *Recorder) story(slot auction.Slot, sale *Bid, replies []survey.Reply[[]
 	return s
 }
 
-func (r *Recorder) ownStory(slot auction.Slot, sale *Bid, self string) Story {
+func (r *Recorder) ownStory(slot auction.Slot, sale *Winner, self string) Story {
 	return r.story(slot, sale, []survey.Reply[[]Record]{{Relay: self, Answer: new(r.Summaries(Span{slot, 1}))}})
 }
 
@@ -154,7 +158,7 @@ func (r *Recorder) Closed() auction.Slot {
 
 // OutcomeOf judges a sale in the ledger by this relay's own records.
 func (r *Recorder) OutcomeOf(row ledger.Row) Outcome {
-	story := r.ownStory(row.Key.Slot, new(bidOf(row.Key, row.Rank)), "")
+	story := r.ownStory(row.Key.Slot, saleOf(row), "")
 	if story.Outcome == Delivered && story.isHearsay() {
 		return Unknown
 	}

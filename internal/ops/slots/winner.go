@@ -10,6 +10,8 @@ import (
 type Winner struct {
 	Bid
 	Signed bool `json:"signed"`
+	// Inferred is set if the block may have been signed at another of its values.
+	Inferred bool `json:"value_inferred,omitempty"`
 }
 
 func (s *Story) winner() *Winner {
@@ -36,9 +38,10 @@ func (s *Story) winner() *Winner {
 	}
 	switch {
 	case len(signed) > 0:
-		return &Winner{slices.MaxFunc(signed, Bid.compare), true}
+		bid := slices.MaxFunc(signed, Bid.compare)
+		return &Winner{Bid: bid, Signed: true, Inferred: slices.ContainsFunc(signed, func(other Bid) bool { return other.Value != bid.Value })}
 	case len(best) > 0 && s.Outcome != Delivered && s.Outcome != Missed:
-		return &Winner{slices.MaxFunc(best, Bid.compare), false}
+		return &Winner{Bid: slices.MaxFunc(best, Bid.compare)}
 	}
 	return nil
 }

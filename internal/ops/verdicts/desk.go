@@ -63,7 +63,9 @@ func (d *Desk) LookUp(ctx context.Context, bid Ref, asker string) (*stream.Verdi
 		return nil, whyNone(r.Gaps)
 	}
 	if row, found := d.config.Delivered(bid.Slot); found {
-		r.Delivered = rivalOf(row.Key, row.Rank, 0)
+		if r.Delivered = rivalOf(row.Key, row.Rank, 0); row.IsInferred() {
+			r.Delivered.Value = ""
+		}
 	}
 	return r, nil
 }

@@ -59,10 +59,12 @@ type deliveredRow struct {
 	FeeRecipient string       `json:"proposer_fee_recipient"`
 	GasLimit     uint64       `json:"gas_limit,string"`
 	GasUsed      uint64       `json:"gas_used,string"`
-	Value        string       `json:"value"`
+	Value        string       `json:"value,omitempty"`
 	BlockNumber  uint64       `json:"block_number,string"`
 	NumTx        uint64       `json:"num_tx,string"`
 	Inferred     bool         `json:"value_inferred,omitempty"`
+	// LikelyValue stands in for Value if nobody can know at which the block was signed.
+	LikelyValue string `json:"likely_value,omitempty"`
 }
 
 type receivedRow struct {
@@ -74,12 +76,15 @@ type receivedRow struct {
 }
 
 func asDelivered(row ledger.Row) deliveredRow {
-	return deliveredRow{
+	shown := deliveredRow{
 		Slot: row.Key.Slot, Parent: row.Key.Parent.String(), BlockHash: row.Rank.BlockHash.String(),
 		Builder: row.Rank.Builder.String(), Proposer: row.Proposer.String(), FeeRecipient: row.FeeRecipient.String(),
 		GasLimit: row.GasLimit, GasUsed: row.GasUsed, Value: row.Rank.Value.String(), BlockNumber: row.BlockNumber, NumTx: row.NumTx,
-		Inferred: row.IsInferred(),
 	}
+	if row.IsInferred() {
+		shown.Value, shown.Inferred, shown.LikelyValue = "", true, shown.Value
+	}
+	return shown
 }
 
 func asReceived(row ledger.Row) receivedRow {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 )
 
 // The delivered blocks are a replicated table of rows, keyed by slot and block hash.
@@ -24,18 +25,25 @@ func (l *Ledger) Infer(bid *auction.Bid) error {
 	return l.record(context.Background(), bid, inferenceMark)
 }
 
-// Estimate is Deliver for a block of which a better bid may have been served. The relay that did so then raises the row.
-func (l *Ledger) Estimate(bid *auction.Bid) error {
-	return l.record(context.Background(), bid, estimateMark)
+// Estimate is Deliver for a block of which a better bid may have been served. If its value is in doubt too, the relay that did so raises the row.
+func (l *Ledger) Estimate(bid *auction.Bid, inferred bool) error {
+	return l.record(context.Background(), bid, l.markEstimate(inferred))
+}
+
+func (l *Ledger) markEstimate(inferred bool) int64 {
+	if !inferred && l.config.Level != nil && l.config.Level() >= level.Mended {
+		return valueMark
+	}
+	return estimateMark
 }
 
 // EstimateTrace is Estimate for a copy that may be a spoilt twin of the one delivered. Its row has no ID.
-func (l *Ledger) EstimateTrace(bid *auction.Bid) error {
+func (l *Ledger) EstimateTrace(bid *auction.Bid, inferred bool) error {
 	row, err := rowOf(bid)
 	if err != nil {
 		return err
 	}
-	row.ID, row.ReceivedMs = auction.Hash{}, estimateMark
+	row.ID, row.ReceivedMs = auction.Hash{}, l.markEstimate(inferred)
 	return l.save(context.Background(), &row)
 }
 
@@ -94,9 +102,11 @@ const (
 	reportMark
 	// inferenceMark is on the last of several that the proposer can have been served.
 	inferenceMark
+	// valueMark is on an estimate whose value is sure.
+	valueMark
 )
 
-var leastSureFirst = []int64{noticeMark, estimateMark, inferenceMark, reportMark}
+var leastSureFirst = []int64{noticeMark, estimateMark, inferenceMark, valueMark, reportMark}
 
 // IsInferred reports whether a delivered block may have been signed at another of the values at which it was bid.
 func (r *Row) IsInferred() bool { return r.ReceivedMs == estimateMark || r.ReceivedMs == inferenceMark }
@@ -104,7 +114,7 @@ func (r *Row) IsInferred() bool { return r.ReceivedMs == estimateMark || r.Recei
 // compareTruth puts the truer of two rows of one block first: the surer, and then the higher estimate or else the lower.
 func compareTruth(a, b *Row) int {
 	order := a.Rank.Compare(&b.Rank)
-	if a.ReceivedMs <= estimateMark {
+	if a.ReceivedMs <= estimateMark || a.ReceivedMs == valueMark {
 		order = -order
 	}
 	return cmp.Or(cmp.Compare(slices.Index(leastSureFirst, b.ReceivedMs), slices.Index(leastSureFirst, a.ReceivedMs)), order)

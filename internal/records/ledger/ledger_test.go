@@ -212,7 +212,7 @@ func TestARowWithNoIDStandsForTheValidBidOfItsRank(t *testing.T) {
 	sold, dearer := *spoilt, *spoilt
 	sold.ID = auction.Hash{2}
 	dearer.ID, dearer.Rank.Value = auction.Hash{1}, auction.Wei(11)
-	require.NoError(t, r.EstimateTrace(spoilt))
+	require.NoError(t, r.EstimateTrace(spoilt, false))
 	require.Equal(t, []int64{10}, n.find(Delivered, unfiltered))
 	id, err := r.DeliveredID(5, sold.Rank.BlockHash, &dearer, &sold)
 	require.NoError(t, err)
@@ -434,7 +434,7 @@ func TestTheRelayThatServedABetterBidRaisesAnEstimate(t *testing.T) {
 		n.relays[2].Served(bid)
 	}
 	n.links.SetDown(true, 2)
-	require.NoError(t, n.relays[0].Estimate(doubted[0]))
+	require.NoError(t, n.relays[0].Estimate(doubted[0], true))
 	require.NoError(t, n.relays[0].Deliver(sure[0]))
 	require.Equal(t, []int64{11, 10}, n.find(Delivered, unfiltered))
 
@@ -452,10 +452,12 @@ func TestARowSaysThatItsValueIsInferredUntilSomeRelayIsSure(t *testing.T) {
 		given, row int
 		inferred   bool
 	}{
-		{n.relays[0].Estimate, 1, 1, true},
+		{func(bid *auction.Bid) error { return n.relays[0].Estimate(bid, true) }, 1, 1, true},
 		{n.relays[1].Infer, 2, 2, true},
 		{n.relays[2].Infer, 0, 0, true},
 		{n.relays[0].Infer, 2, 0, true},
+		{func(bid *auction.Bid) error { return n.relays[2].Estimate(bid, false) }, 1, 1, false},
+		{n.relays[0].Infer, 0, 1, false},
 		{n.relays[1].Deliver, 1, 1, false},
 		{n.relays[2].Infer, 0, 1, false},
 	} {

@@ -72,12 +72,13 @@ func (l *Ledger) settle(ctx context.Context, notice Row) error {
 	if err != nil && !errors.Is(err, errExpired) {
 		return err
 	}
-	best := notice
+	best, inferred := notice, err != nil
 	for _, bid := range bids {
+		inferred = inferred || bid.Rank.Value != notice.Rank.Value
 		if bid.Key == notice.Key && bid.Rank.Beats(&best.Rank) {
 			best = bid
 		}
 	}
-	best.ReceivedMs = estimateMark
+	best.ReceivedMs = l.markEstimate(inferred)
 	return l.save(ctx, &best)
 }

@@ -55,7 +55,10 @@ func (l *Ledger) raiseEstimates(ctx context.Context) {
 		if at < 0 {
 			continue
 		}
-		if own.ReceivedMs = estimateMark; compareTruth(&own, &rows[at]) < 0 {
+		if own.ReceivedMs = estimateMark; rows[at].ReceivedMs == valueMark && own.Rank.Value == rows[at].Rank.Value {
+			own.ReceivedMs = valueMark
+		}
+		if compareTruth(&own, &rows[at]) < 0 {
 			_ = l.save(ctx, &own) // which keeps trying
 		}
 		s.mu.Lock()

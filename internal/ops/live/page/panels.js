@@ -82,5 +82,5 @@ function outcome({ outcome }) {
 export function winners(rows) {
   if (rows.length === 0) return note("No block has been published yet");
   return table(["Slot", "Value", "Builder", "Outcome", "Transactions", "Block"],
-    rows.map((row) => [slotLink(row.slot), ether(row.ether), row.builder, outcome(row), String(row.num_tx), shortHash(row.block)]));
+    rows.map((row) => [slotLink(row.slot), (row.value_inferred ? "probably " : "") + ether(row.ether), row.builder, outcome(row), String(row.num_tx), shortHash(row.block)]));
 }

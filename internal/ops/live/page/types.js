@@ -16,7 +16,7 @@
  * @typedef {{slot: number, parent: string, abandoned?: number, steps: [time: number, ether: number][], builder: string}} Climb
  * @typedef {{relay: string, region: string, slot: number, block: string, problem: string, regions: ?Region[]}} Look
  * @typedef {{asked: number, answered: number, agreed: boolean, age_ms: number}} Round
- * @typedef {{slot: number, block: string, builder: string, ether: number, num_tx: number, outcome: string}} Winner
+ * @typedef {{slot: number, block: string, builder: string, ether: number, value_inferred?: boolean, num_tx: number, outcome: string}} Winner
  * @typedef {{
  *   now: number, genesis: number, slot_ms: number, closed: number,
  *   climbs: Climb[], looks?: Look[], rounds?: Round[], winners?: Winner[],
