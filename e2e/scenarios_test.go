@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -60,8 +61,13 @@ func TestDefaultScenarioWritesItsReport(t *testing.T) {
 	}
 }
 
+// The scenario's bidding settles just as headers end, so one more slot follows it, with time for a settled round.
 func TestFaults(t *testing.T) {
-	h, _ := play(t, "--scenario", "faults-short")
+	h, _ := play(t, "--scenario", "faults-short", "--slots", "11", "--set", "traffic.early_slots=[11]")
+	h.Asks = slices.DeleteFunc(h.Asks, func(ask *history.Ask) bool { return ask.Slot == 11 })
+	for _, promise := range check.Judge(h).Promises {
+		assert.NotEqual(t, check.Violated, promise.Status, "%s, without the last slot's answers", promise.Name)
+	}
 	ended := map[history.FaultKind]int{}
 	for _, fault := range h.Faults {
 		if fault.End != 0 {

@@ -68,3 +68,19 @@ An idle network still takes 0.8 of a core, at about 250 µs a message, and no on
 
 At be43e82a, on two cores of a 32-core VM whose load average was about 50, `TestFaults` failed three runs of six. The two failures that were read had 8 of 421 and 7 of 408 headers refused or slow, with the load itself 49 to 91 ms late.
 Their seeds, 67380189 and 200167655, were then played beside 7b5169f8. Both builds failed both, the earlier one by more. No fix was tried.
+
+## Four more causes
+
+At 7f0bca1f, on two cores of a host whose load average was 35 to 90, `TestFaults` was the only end-to-end test to fail (seed 723287645). Seed 677016115 failed twice of twice.
+The idle network took half of both cores there, and a burst all of them.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The devnet's process carries every link, and had no more of the cores than one relay | Links were over 50 ms late at p99, and the load 54 ms | With over three relays to a core, they run at a priority 7 steps lower. Links are then 5 to 9 ms late, and the load 4 to 7 |
+| Pushed words | A burst had about 3,300 messages in half a second, and 2,500 without them | None are pushed [while the network is short of CPU](bugs/s10-collapse.md#regions-take-turns) |
+| After the cold start each relay raced its look-ups of proposers, for past slots too, before it could reach anybody | About 1,700 calls in 3 s. Meanwhile links passed for cut, and searches for detours doubled gossip | Only the newest slot's first look-up goes while gossip is over a second old: `TestARelayThatIsOutOfTouchMakesNoSpareLookUps` |
+| A settled round needs the last bid answered by 600 ms into a slot, and bids are sent until 400 | Three runs of six had no such slot, or just one | `TestFaults` plays an eleventh slot, whose bidding ends 300 ms before it starts |
+
+The first ten slots are unchanged. The test judges them again without the eleventh's requests, so that those cannot dilute the 1% that may be slow.
+
+`SCHED_BATCH` for the relays gained nothing in one run. The lower priority alone, and with no pushes, still failed: 11 and 7 of about 405 headers were slow, where 5 may be.

@@ -119,6 +119,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.auctions = terms.New(r.beacon, wishes{r}, r.log)
 	r.auctions.Simulated, r.auctions.BorrowGasLimit = r.simulator != nil, r.borrowGasLimit
 	r.auctions.Chosen = wishes{r}.chosen
+	r.auctions.InTouch = func() bool { return gossiped{r}.Age() <= termsAge }
 	askGasLimit.Handle(r.calls, r.lendGasLimit)
 	r.beacon.BorrowHeader = r.borrowHeader
 	askHeader.Handle(r.calls, r.lendHeader)

@@ -63,7 +63,7 @@ It costs a healthy network nothing that three alternating runs could show. `ospr
 
 ## What is left
 
-- Queues show only after bids have left. After each lull every region sends one, often the same one, and relays are stale for a second or two. `TestRegionsTakeTurnsJustAfterAnOverload` is expected to fail.
+- Queues show only after bids have left. After each lull every region sends one, often the same one, and relays are stale for a second or two. They now [take turns](#regions-take-turns).
 - Deliveries took up to 2.2 s, and 2.6 s with the last row's relays. When beacon nodes are slow, each relay that has the signed block sends the payload to every region.
 - In most of these runs the checker found one or two dates with two winners. In the five that were traced, one side of the split had read the request 171 to 501 ms after its date, which then binds no relay.
   The requests pass through the devnet's proxy, which was as short of CPU as the relays, and the checker cannot see that wait.
@@ -84,3 +84,29 @@ In the one history that was read, no bid for the next slot had left during a del
 **A slip.** A scheduler that had seen no bid took its first for a large one, and kept resting once it knew better. After a cold start that cost a small bid its slot, in two or three of 22 runs of `faults-short`.
 
 **Wrong guesses.** I first blamed parity that grows with congestion. It was a sixth of the bulk packets. More patience for holders, going by timers alone, saved 55 and 12 bids where its control saved 57 and 5.
+
+## Regions take turns
+
+A count of messages by kind showed three things that the profiles had not.
+
+| Finding | Change |
+|---|---|
+| Pushed words were up to half of all messages. They stopped at each queue, and came back in each lull | The network counts as short of CPU for 30 s after a queue of 40 ms, and no words are pushed meanwhile |
+| Regions sent up to 11 copies in half a second, and then one or two | Meanwhile they take turns by network time, with one large bid a turn (`admission/rota.go`). That needs no message, and replaces the rest |
+| A delivery was 15 deliveries at once, since every voter publishes an envelope | Meanwhile a voter that only saw the block on the chain leaves it for 500 ms to each able voter before it in its region |
+
+These are single runs of the case with 15 relays on two cores, on a host whose load average was about 50. The relays had [a lower priority than the links](../two-cores.md#four-more-causes) in each.
+
+| Relays | Seed | Headers refused | Refused or over 200 ms | Slowest delivery |
+|---|---|---|---|---|
+| 7f0bca1f | 1 | 42 of 472 | 114 | 952 ms |
+| No pushes, and turns | 1 | 2 of 498 | 25 | 1,014 ms |
+| The same, under a profiler | 2 | 22 of 482 | 61 | 1,567 ms, and 8 of 19 late |
+| All three changes | 2 | 5 of 472 | 18 | 1,652 ms, and 3 of 17 late |
+
+**Tests.** `TestRegionsTakeTurnsJustAfterAnOverload`, `TestWordsAreNotPushedInTheBurstAfterOneThatFilledTheCores` and `TestVotersThatAreShortOfCPUTakeUpABlockOneAfterAnother`.
+The first used to have one scheduler hear of two bids. It now has every region's scheduler, at each phase of the turns, with the same 100 ms between grants.
+
+**Cost.** For those 30 s a large bid waits up to 750 ms for its turn, a dated header waits for pulls to bring its proof, and some nodes get an envelope from the chain before their own relay sends it.
+
+**Still open.** The best bid can wait 2.8 s while the cores stay full: `TestTheBestBidIsGrantedInTimeThoughTheCoresStayFull`. Each block was published within 700 ms, but some relays answered their proposer after the second.

@@ -16,3 +16,16 @@ Its own still wait, so a stall of every disk does not turn into a flood.
 **Tests.** `TestRisingBidsAreStoredThoughTheNearestRegionsDeclineThem` and `TestARelayWhoseBidsNeverLandHoldsNoOthersBack` each failed without its rule. The tester's cases pass.
 
 **Cost.** While nothing lands anywhere, each relay sends its own best bid, where only the best of all was sent.
+
+## A neighbour still starved
+
+**Found by** another tester (a model). With one relay's uplink policed to 5 Mbit/s, a healthy voter of the same region had no bid in six slots of nine.
+
+**Cause.** The region's scheduler granted the best want, which was always the stuck relay's, and its lost bids filled the window.
+
+**Fix.** A relay is stuck if a bid left it 600 ms ago, or longer under load, and neither that nor a later one has been stored. The other relays' wants are then also judged by their own flights alone.
+
+**Tests.** `TestARelayWhoseBidsDoNotLandLeavesItsNeighboursTheWindow`. The tester's case passes, with 22 to 27 of 32 bids saved a slot and the rest outbid.
+`TestTheMoreIsInFlightTheLongerABidWaitsUnlessItStaysOnTop` had a neighbour wait out a lost bid. It now has that bid's own relay wait, for as long.
+
+**Cost.** If a link that the whole region shares is congested, each of its relays can add a window to the queue.

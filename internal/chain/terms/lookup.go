@@ -58,9 +58,12 @@ func insist[T any](a *Auctions, t *terms, ask func(context.Context) (*T, error))
 		// A look-up that one voter refuses, as while a roster changes, may go on to wait out another that is dead.
 		lookups := []int{1, 2, 3, 4}
 		if t.key.Slot < a.Newest() { // a relay that starts opens these too, but no bid waits for them
-			lookups = lookups[:1]
+			lookups = lookups[1:2]
 		}
-		answer, err := hedge.First(context.Background(), lookups, lookupOverdue, func(ctx context.Context, _ int) (*T, error) {
+		answer, err := hedge.First(context.Background(), lookups, lookupOverdue, func(ctx context.Context, n int) (*T, error) {
+			if n > 1 && !a.awaitTouch(ctx) {
+				return nil, ctx.Err()
+			}
 			answer, err := ask(ctx)
 			if err != nil && a.holds(t) {
 				wait.For(ctx, pause) // or the next would follow at once
@@ -73,6 +76,17 @@ func insist[T any](a *Auctions, t *terms, ask func(context.Context) (*T, error))
 		a.logger.Debug("could not read what the proposer asks from a quorum", "slot", t.attributes.Slot, "error", err)
 	}
 	return nil, false
+}
+
+// awaitTouch holds a spare look-up back while gossip is late too, since it would only join the queue that both are in. It reports whether ctx is live.
+func (a *Auctions) awaitTouch(ctx context.Context) bool {
+	const poll, limit = 50 * time.Millisecond, 3 * time.Second
+	for start := time.Now(); a.InTouch != nil && !a.InTouch() && time.Since(start) < limit; {
+		if !wait.For(ctx, poll) {
+			return false
+		}
+	}
+	return true
 }
 
 func (a *Auctions) confirm(t *terms) (*eth.Registration, error) {

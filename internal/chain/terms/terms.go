@@ -65,6 +65,8 @@ type Auctions struct {
 	BorrowGasLimit func(context.Context, auction.Key) uint64
 	// Chosen, if set before use, reports whether no read of a quorum could change what Get returns.
 	Chosen func(auction.Slot, auction.PublicKey) bool
+	// InTouch, if set before use, reports whether gossip with a quorum is up to date.
+	InTouch func() bool
 
 	chain    Chain
 	registry Registry

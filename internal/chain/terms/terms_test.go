@@ -23,6 +23,7 @@ var (
 
 // world is a chain and a registry that answer after a delay.
 type world struct {
+	outOfTouch         atomic.Bool
 	delay, parentDelay time.Duration
 	here, peers        atomic.Pointer[eth.Registration]
 	// unpayable is a parent root on which no bid can pay.
@@ -88,6 +89,7 @@ func (w *world) Payable(_ *eth.SignedTrace, a *eth.Attributes, _ eth.Registratio
 func inAuction(t *testing.T, w *world, test func(*testing.T, *Auctions)) {
 	synctest.Test(t, func(t *testing.T) {
 		a := New(w, w, slog.New(slog.DiscardHandler))
+		a.InTouch = func() bool { return !w.outOfTouch.Load() }
 		a.Open(attributes.Opening())
 		test(t, a)
 		require.NoError(t, a.Close())
@@ -192,6 +194,20 @@ func TestOnlyTheNewestSlotsLookUpIsRaced(t *testing.T) {
 		a.Open(ethtest.Attributes(network, attributes.Slot-1, auction.Hash{2}, 0).Opening())
 		time.Sleep(w.delay)
 		require.EqualValues(t, 2+1, w.lookups.Load())
+	})
+}
+
+func TestARelayThatIsOutOfTouchMakesNoSpareLookUps(t *testing.T) {
+	w := &world{delay: lookupLimit - time.Millisecond}
+	w.here.Store(&registered)
+	inAuction(t, w, func(t *testing.T, a *Auctions) {
+		w.outOfTouch.Store(true)
+		a.Open(ethtest.Attributes(network, attributes.Slot-1, auction.Hash{2}, 0).Opening())
+		time.Sleep(lookupLimit)
+		require.EqualValues(t, 1, w.lookups.Load())
+		w.outOfTouch.Store(false)
+		time.Sleep(2 * lookupLimit)
+		require.EqualValues(t, 2, w.lookups.Load())
 	})
 }
 

@@ -13,8 +13,8 @@ import (
 const (
 	// launchBytes is what a bid's messages, checks and syncs cost, in bytes of payload.
 	launchBytes = 100_000
-	// Bids of restBytes, or a first one that is still being uploaded, leave a whole backlog apart. longestRest leaves a waiting bid time for its turn.
-	restBytes, longestRest = 1 << 20, waitLimit * 5 / 6
+	// A relay is stuck if a bid left it stuckAfter ago, and neither that nor a later one has been stored.
+	stuckAfter = 600 * time.Millisecond
 	// An upload is passed over if it reports no bytes for stall, or is unfinished after uploadHold. Only its
 	// builder says when it ends. Neither is less than the delay, since slow relays make slow uploads too.
 	stall, uploadHold = wantRefresh, 200 * time.Millisecond
@@ -54,16 +54,14 @@ type flights struct {
 	gauge
 	room room
 	list []*flight
-	// launchedAt is when the latest bid was granted. No other is before restUntil.
-	launchedAt, restUntil time.Duration
-	// backlog is the network's longest since then.
-	backlog time.Duration
+	// launchedAt is when the latest bid was granted.
+	launchedAt time.Duration
 }
 
 func (fs *flights) launch(from roster.RelayID, key auction.Key, rank auction.Rank) *flight {
 	f := &flight{from: from, key: key, rank: rank, reserved: true, uploading: true, launchedAt: fs.Now, lostAt: fs.Now + fs.flightLimit()}
 	f.stallsAt, f.overdueAt, f.weighsUntil = fs.Now+max(stall, fs.foreseen()), fs.Now+max(uploadHold, fs.foreseen()), f.lostAt
-	fs.list, fs.launchedAt, fs.backlog = append(fs.list, f), fs.Now, 0
+	fs.list, fs.launchedAt = append(fs.list, f), fs.Now
 	return f
 }
 
@@ -155,40 +153,46 @@ func (f *flight) believedUntil() time.Duration {
 }
 
 // outranked reports whether a better bid is being uploaded, which will park this one if it is valid.
-func (fs *flights) outranked(key auction.Key, rank *auction.Rank) bool {
-	return slices.ContainsFunc(fs.list, func(f *flight) bool {
+func (fs *flights) outranked(by []*flight, key auction.Key, rank *auction.Rank) bool {
+	return slices.ContainsFunc(by, func(f *flight) bool {
 		return fs.Now < f.believedUntil() && f.key == key && !rank.Beats(&f.rank) && (!f.replaceable || *rank == f.rank)
 	})
 }
 
 // onTrial reports whether a better firm bid has left whole, and may be about to pass its slow checks.
 // It has no longer for those than it could have taken over its upload.
-func (fs *flights) onTrial(key auction.Key, rank *auction.Rank) bool {
-	return slices.ContainsFunc(fs.list, func(f *flight) bool {
+func (fs *flights) onTrial(among []*flight, key auction.Key, rank *auction.Rank) bool {
+	return slices.ContainsFunc(among, func(f *flight) bool {
 		return !f.uploading && !f.refused && !f.replaceable && fs.Now < f.overdueAt && f.key == key && f.rank.Beats(rank)
 	})
 }
 
-// rest spaces the grants of large bids while the network is short of CPU. Its queues must drain, or no relay could serve.
-func (fs *flights) rest() {
-	fs.backlog = max(fs.backlog, fs.Peers.Backlog())
-	bytes := fs.usualBytes
-	if bytes == 0 && slices.ContainsFunc(fs.list, func(f *flight) bool { return f.uploading }) {
-		bytes = restBytes
+// stuck returns the relays whose bids do not land, though no queue explains that.
+func (fs *flights) stuck() (relays []roster.RelayID) {
+	patience := max(stuckAfter, lostFactor*fs.foreseen()) + fs.Peers.Backlog()
+	for _, f := range fs.list {
+		if fs.arrived(f) {
+			relays = slices.DeleteFunc(relays, func(id roster.RelayID) bool { return id == f.from })
+		} else if !f.landed() && f.id != (auction.Hash{}) && fs.Now >= f.shippedAt+patience {
+			relays = append(relays, f.from)
+		}
 	}
-	rest := min(fs.backlog*time.Duration(bytes)/restBytes, longestRest)
-	if fs.restUntil = fs.launchedAt + rest; rest > uploadHold && fs.usualBytes > 0 {
-		fs.room.noneUntil = fs.Now + delayMemory
+	return relays
+}
+
+// refresh brings the window up to now.
+func (fs *flights) refresh() {
+	fs.list = slices.DeleteFunc(fs.list, fs.forget)
+	fs.update(fs.Now, fs.Peers.SharedLateness(fs.Now))
+	if fs.rationed() && fs.usualBytes > 0 {
+		fs.room.noneUntil = max(fs.room.noneUntil, fs.Now+delayMemory/2)
 	}
 }
 
-// load returns the bytes in flight, how many bids are being uploaded, and when either changes by itself.
-func (fs *flights) load() (bytes, uploads int, changesAt time.Duration) {
-	fs.list = slices.DeleteFunc(fs.list, fs.forget)
-	fs.update(fs.Now, fs.Peers.SharedLateness(fs.Now))
-	fs.rest()
+// load returns the bytes of some flights, how many are being uploaded, and when either changes by itself.
+func (fs *flights) load(of []*flight) (bytes, uploads int, changesAt time.Duration) {
 	changesAt = host.Forever
-	for _, f := range fs.list {
+	for _, f := range of {
 		weight, until := f.bytes, f.weighsUntil
 		switch {
 		case fs.Now < f.believedUntil(): // its size is known only at its end

@@ -105,18 +105,33 @@ func (s *scheduler) onReceipt(m *message.Receipt) {
 // little is in flight, it lends the next grant ahead, so that a bid in a quiet auction waits for no round trip.
 func (s *scheduler) grant() {
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return s.Now-w.at > wantLife || s.bar(w.Key).Beats(&w.Rank) })
-	bytes, uploads, changesAt := s.load()
+	s.refresh()
+	bytes, uploads, changesAt := s.load(s.list)
 	s.WakeAt(changesAt)
-	calm := len(s.wants) == 0 && uploads == 0 && s.Due(s.restUntil) && bytes+max(s.usualBytes, launchBytes) <= windowAt(s.foreseen())
+	calm := len(s.wants) == 0 && uploads == 0 && !s.rationed() && bytes+max(s.usualBytes, launchBytes) <= windowAt(s.foreseen())
 	if calm != s.lent && (s.inUse || !calm) {
 		s.lent, s.inUse = calm, s.inUse && !calm
 		s.Broadcast(s.borrowers, &message.Loan{Open: calm, Room: s.room.at(s.Now)})
 	}
-	best, found := s.best()
+	if s.grantAmong(s.wants, s.list) {
+		return
+	}
+	// A stuck relay's bids fill the window only for those that are stuck.
+	if stuck := s.stuck(); len(stuck) > 0 {
+		s.grantAmong(
+			slices.DeleteFunc(slices.Clone(s.wants), func(w want) bool { return slices.Contains(stuck, w.from.Peer) }),
+			slices.DeleteFunc(slices.Clone(s.list), func(f *flight) bool { return slices.Contains(stuck, f.from) }))
+	}
+}
+
+// grantAmong grants the best of some wants, if some flights leave room for it.
+func (s *scheduler) grantAmong(wants []want, inFlight []*flight) (granted bool) {
+	bytes, uploads, _ := s.load(inFlight)
+	best, found := s.best(wants, inFlight)
 	// Waiting is for choosing among bids that top each other, so one that stays on top waits less.
 	onTop := max(best.since, s.launchedAt) + max(gap(bytes, s.delay), s.foreseen())/haste
-	if !found || uploads >= maxUploads || !s.Due(max(min(s.launchedAt+gap(bytes, s.foreseen()), onTop), s.restUntil)) {
-		return
+	if !found || uploads >= maxUploads || !s.Due(max(min(s.launchedAt+gap(bytes, s.foreseen()), onTop), s.nextTurn())) {
+		return false
 	}
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return w.Key == best.Key && w.from.Peer == best.from.Peer })
 	// Auctions are served in rotation.
@@ -124,12 +139,13 @@ func (s *scheduler) grant() {
 	s.launch(best.from.Peer, best.Key, best.Rank)
 	s.answer(best, message.Grant{Granted: true})
 	s.grant() // for the timer
+	return true
 }
 
 // best returns the best bid of the auction whose turn it is. A bid waits for a better one's upload and verdict, but never for a worse one's.
-func (s *scheduler) best() (best want, found bool) {
-	for _, w := range s.wants {
-		if (!found || w.Key == best.Key && w.precedes(&best)) && !s.outranked(w.Key, &w.Rank) && !s.awaitsVerdict(&w) {
+func (s *scheduler) best(wants []want, inFlight []*flight) (best want, found bool) {
+	for _, w := range wants {
+		if (!found || w.Key == best.Key && w.precedes(&best)) && !s.outranked(inFlight, w.Key, &w.Rank) && !s.awaitsVerdict(&w, inFlight) {
 			best, found = w, true
 		}
 	}
@@ -137,8 +153,8 @@ func (s *scheduler) best() (best want, found bool) {
 }
 
 // awaitsVerdict keeps the window from a bid that is about to be outbid. Its own wait has a limit too, or blocks that hang could hold it in turn.
-func (s *scheduler) awaitsVerdict(w *want) bool {
-	return s.Now < w.since+uploadHold && s.onTrial(w.Key, &w.Rank)
+func (s *scheduler) awaitsVerdict(w *want, inFlight []*flight) bool {
+	return s.Now < w.since+uploadHold && s.onTrial(inFlight, w.Key, &w.Rank)
 }
 
 func oneIf(condition bool) int {

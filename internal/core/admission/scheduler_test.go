@@ -59,7 +59,8 @@ func (r *relay) untilGranted(rising bool) (waited time.Duration) {
 }
 
 func (r *relay) load() int {
-	bytes, _, _ := r.scheduler.load()
+	r.scheduler.refresh()
+	bytes, _, _ := r.scheduler.load(r.scheduler.list)
 	return bytes
 }
 
@@ -168,7 +169,7 @@ func TestAThirdUploadWaitsForOneOfTwo(t *testing.T) {
 func TestTheMoreIsInFlightTheLongerABidWaitsUnlessItStaysOnTop(t *testing.T) {
 	waits := func(windows int, rising bool) time.Duration {
 		r := newRelay()
-		r.ship(1, 1, windows*windowBytes-launchBytes)
+		r.ship(2, 1, windows*windowBytes-launchBytes)
 		return r.untilGranted(rising)
 	}
 	assert.Equal(t, windowGap, waits(1, true))
@@ -268,4 +269,32 @@ func TestAnUploadThatDoesNotEndHoldsTheRegionOnlyBriefly(t *testing.T) {
 			assert.Greater(t, r.load(), 4*windowBytes, "once it has ended it weighs until it is stored")
 		})
 	}
+}
+
+// Relay 1 always has a better bid than relay 2.
+func TestARelayWhoseBidsDoNotLandLeavesItsNeighboursTheWindow(t *testing.T) {
+	longestWait := func(land bool) (longest time.Duration) {
+		r, since := newRelay(), start
+		for n := uint64(0); r.Now < start+4*time.Second; r.wait(20 * ms) {
+			r.want(1, 100+n)
+			r.want(2, 1)
+			for _, relay := range r.granted() {
+				if relay == 2 {
+					r.hear(2, &message.Sent{Key: onSale, Returned: true})
+					since = r.Now
+					continue
+				}
+				n++
+				r.want(1, 100+n)
+				if r.ship(1, 99+n, 600_000); land {
+					r.receipt(99+n, 0)
+					r.receipt(99+n, 1)
+				}
+			}
+			longest = max(longest, r.Now-since)
+		}
+		return longest
+	}
+	assert.Less(t, longestWait(false), stuckAfter+100*ms)
+	assert.Greater(t, longestWait(true), 3*time.Second, "a bid that is about to be outbid is not worth a grant")
 }

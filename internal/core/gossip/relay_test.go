@@ -20,8 +20,11 @@ func newRelay(r *roster.Roster, id roster.RelayID) *relay {
 	return n
 }
 
-func (*relay) VouchesFrom() auction.Slot                              { return 0 }
-func (*relay) Abilities() message.Abilities                           { return message.Answers }
+func (*relay) VouchesFrom() auction.Slot { return 0 }
+func (n *relay) Abilities() message.Abilities {
+	return message.Answers | n.host.Peers.Prompt(n.host.Now)&message.Full
+}
+
 func (*relay) Describe(roster.RelayID, *message.Pull, *message.State) {}
 func (*relay) Absorb(roster.RelayID, *message.State)                  {}
 func (*relay) Stored(*window.Auction, *window.Record, bool)           {}
@@ -30,7 +33,7 @@ func (*relay) Stored(*window.Auction, *window.Record, bool)           {}
 func (n *relay) step(now time.Duration, event func()) (sent []host.Send) {
 	n.host.Begin(now, now, now)
 	event()
-	for _, effect := range n.host.Finish(nil) {
+	for _, effect := range n.host.Finish(n.receive) {
 		if send, ok := effect.(host.Send); ok {
 			sent = append(sent, send)
 		}

@@ -27,8 +27,8 @@ type speaking struct {
 
 func (v *voter) pushWords() {
 	h := v.host
-	// Over short links a relay that waits can fetch the words itself. Behind long queues, replies bring them nearly as soon.
-	helps := h.Peers.Reach(h.Now) > shortestRound/2 && h.Peers.Queueing() < longestRound
+	// Over short links a relay that waits can fetch the words itself. Pushes are half of a burst's messages, so on full cores they delay it.
+	helps := h.Peers.Reach(h.Now) > shortestRound/2 && !h.Peers.ShortOfCPU(h.Now)
 	if h.Now >= v.nextBeat {
 		was := v.heldBack
 		if v.heldBack = helps && v.Visibility.HeldBack(); was {

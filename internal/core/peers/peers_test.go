@@ -124,3 +124,16 @@ func TestLongRoundTripsAreQueueingOnlyOnMostLinksAndWithFullCores(t *testing.T) 
 	assert.Zero(t, queueing(2, message.Full))
 	assert.Zero(t, queueing(4, 0))
 }
+
+func TestOnePauseDoesNotMakeTheCoresCountAsFull(t *testing.T) {
+	isFullAfter := func(lateness ...time.Duration) bool {
+		v := NewView(rostertest.Voters(1, 1, 1), roster.Member{Voter: true})
+		usual := slices.Repeat([]time.Duration{time.Millisecond / 2}, 50)
+		for _, late := range slices.Concat(usual, lateness, usual) {
+			v.Woke(now, now-late)
+		}
+		return v.CoresFull(now)
+	}
+	assert.False(t, isFullAfter(11*time.Second))
+	assert.True(t, isFullAfter(30*time.Millisecond, 30*time.Millisecond))
+}

@@ -41,7 +41,14 @@ func (v *View) reckonQueueing(now time.Duration) {
 	if v.strain.queueing = 0; v.manyFull(now) {
 		v.strain.queueing = max(waitsForCore*(v.strain.late-fullLimit), v.queueOfMostLinks(now)-usualQueue, 0)
 	}
+	if v.strain.queueing > 2*usualQueue {
+		v.strain.queuedUntil = now + strainMemory
+	}
 }
+
+// ShortOfCPU reports whether the network has lately had long queues. They show only once a burst has
+// begun, so what must not be added to the next one goes by this and not by Queueing.
+func (v *View) ShortOfCPU(now time.Duration) bool { return now < v.strain.queuedUntil }
 
 // queueOfMostLinks is the lower median, so that no one slow region passes for the network.
 func (v *View) queueOfMostLinks(now time.Duration) time.Duration {

@@ -16,7 +16,7 @@ const (
 )
 
 // strain is what a relay knows of how well it keeps up with its own work.
-type strain struct{ late, until, diskUntil, fullUntil, queueing time.Duration }
+type strain struct{ late, until, diskUntil, fullUntil, queueing, queuedUntil time.Duration }
 
 // Strain notes that this relay is behind, so that its peers give their work to others for a while.
 func (v *View) Strain(now time.Duration) { v.strain.until = now + strainMemory }
@@ -41,11 +41,11 @@ func (v *View) Prompt(now time.Duration) (prompt message.Abilities) {
 // Woke notes when a timer fired, and when it was due.
 func (v *View) Woke(now, due time.Duration) {
 	s := &v.strain
+	if min(s.late, now-due) > fullLimit { // one late timer may be a pause
+		s.fullUntil = now + fullMemory
+	}
 	if s.late += (min(max(now-due, 0), 4*lateLimit) - s.late) / 16; s.late > lateLimit {
 		v.Strain(now)
-	}
-	if s.late > fullLimit {
-		s.fullUntil = now + fullMemory
 	}
 	v.reckonQueueing(now)
 }

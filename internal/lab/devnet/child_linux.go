@@ -13,10 +13,17 @@ func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
+// giveWay puts the calling thread and its children behind the devnet's other threads. It cannot be undone.
+func giveWay() {
+	const niceness = 7
+	if own, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, 20-own+niceness) // anybody may lower it
+	}
+}
+
 // slackenTimers lets the short sleeps of the calling thread's children run a little over. A Go
 // runtime's monitor naps for 20 µs at a time, and dozens of them would keep cores busy with that.
-func slackenTimers() (restore func()) {
+func slackenTimers() {
 	const slack = 400 * time.Microsecond
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // only saves CPU
-	return func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }
 }

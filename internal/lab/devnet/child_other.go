@@ -8,4 +8,6 @@ import "syscall"
 // Linux can tie a child's life to its parent's.
 func childAttributes() *syscall.SysProcAttr { return nil }
 
-func slackenTimers() (restore func()) { return func() {} }
+func slackenTimers() {}
+
+func giveWay() {}

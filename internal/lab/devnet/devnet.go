@@ -34,6 +34,9 @@ import (
 // readyLimit is how long after genesis the relays have to become ready.
 const readyLimit = time.Minute
 
+// With over crowdPerCore relays to a core, an equal share of the cores is less than their links need.
+const crowdPerCore = 3
+
 // Options describe a devnet.
 type Options struct {
 	// BeginsIn, if set, is the slot in which a script on mainnet begins, and BeginsAt that slot's start.
@@ -132,7 +135,7 @@ func relayEnv(s *scenario.Scenario) []string {
 }
 
 func (d *Devnet) placeRelays() error {
-	env := relayEnv(d.Scenario)
+	env, crowded := relayEnv(d.Scenario), len(d.Scenario.Network.Relays()) > crowdPerCore*runtime.NumCPU()
 	for _, relay := range d.Scenario.Network.Relays() {
 		ports, err := reservePorts()
 		if err != nil {
@@ -142,7 +145,7 @@ func (d *Devnet) placeRelays() error {
 			Relay:   relay,
 			ports:   ports,
 			admin:   NewAdmin(relay.Name, ports.admin),
-			process: &process{binary: d.Binary, dir: filepath.Join(d.Dir, relay.Name), env: env, crashed: d.fail},
+			process: &process{binary: d.Binary, dir: filepath.Join(d.Dir, relay.Name), env: env, crowded: crowded, crashed: d.fail},
 		})
 	}
 	return nil

@@ -23,6 +23,8 @@ type process struct {
 	dir    string
 	// env is added to the devnet's own environment.
 	env []string
+	// crowded is set if the relays could take the cores from the devnet, which carries every link and times every answer.
+	crowded bool
 	// crashed is told of an exit that nobody asked for.
 	crashed func(error)
 
@@ -70,11 +72,12 @@ func (p *process) start() error {
 }
 
 func (p *process) supervise(cmd *exec.Cmd, c *child, started chan<- error) {
-	// The kernel ties a child's life to the thread that started it.
+	// The kernel ties a child's life to the thread that started it. That ends with this goroutine, and so do its settings.
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	defer close(c.exited)
-	defer slackenTimers()()
+	if slackenTimers(); p.crowded {
+		giveWay()
+	}
 
 	err := cmd.Start()
 	c.Process = cmd.Process

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -50,8 +51,14 @@ func kestrelMix() Mix {
 // Varies reports whether each slot draws settings of its own.
 func (s *Settings) Varies() bool { return s.Mixed.Enabled && !s.Replays() }
 
+const earlyEnd Millis = -300
+
 // InSlot returns the settings that hold in one slot of a run.
 func (s *Settings) InSlot(seed uint64, slot auction.Slot) *Settings {
+	if slices.Contains(s.EarlySlots, uint64(slot)) {
+		s = new(*s)
+		s.BurstEnd = earlyEnd
+	}
 	if !s.Varies() {
 		return s
 	}

@@ -92,6 +92,8 @@ type Settings struct {
 	BurstRate  float64 `toml:"burst_rate"`
 	Burst      Millis  `toml:"burst_ms"`
 	BurstEnd   Millis  `toml:"burst_end_ms"`
+	// EarlySlots end their bidding before they start, so that even a slot of 4 s has time for a settled round.
+	EarlySlots []uint64 `toml:"early_slots"`
 
 	Values Values `toml:"values"`
 	// Drift is the rise in price over the burst.
