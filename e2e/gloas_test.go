@@ -112,6 +112,11 @@ func TestGloasRequestsAreAuthenticatedAndCapsReachEveryRelay(t *testing.T) {
 			Preferences: &builderapi.BuilderPreferences{MaxExecutionPayment: 60}, Auth: n.auth(signer, ethtest.URL),
 		})
 	}
+	parent = n.nextAuction().Final()
+	a, stranger = parent.Attributes, *parent.Attributes
+	stranger.ProposerIndex = (a.ProposerIndex + 1) % validators
+	stranger.Proposer = ethtest.Validator(int(stranger.ProposerIndex)).Public()
+	n.bid(t, usEast, parent, 100*gwei)
 	setCap(a, &stranger).require(t, http.StatusUnauthorized)
 	setCap(&stranger, &stranger).requireRefusal(t, auction.WrongProposer)
 	setCap(a, a).require(t, http.StatusAccepted)

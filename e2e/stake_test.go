@@ -84,14 +84,14 @@ func TestBidsOfBothKindsRankByWhatTheProposerCounts(t *testing.T) {
 	n.payWallet(t, usEast, parent, 1001*gwei).requireRefusal(t, stake.Refused)
 	n.payWallet(t, usEast, parent, 100*gwei+5).require(t, http.StatusOK)
 	require.Equal(t, &eth.PaymentTerms{Wallet: ethtest.CoopWallet.String(), MaxStakeBid: 1000}, n.paymentTerms(t, usEast, a))
-	time.Sleep(settleTime)
-	staked := n.payloadBid(t, tokyo, a).Message
-	require.EqualValues(t, []uint64{100, 0}, []uint64{uint64(staked.Value), uint64(staked.ExecutionPayment)})
 
 	n.insist(t, usWest, "/eth/v1/builder/builder_preferences/"+a.Proposer.String(), sszType, ethtest.Encode(&builderapi.BuilderPreferencesRequest{
 		Preferences: &builderapi.BuilderPreferences{MaxExecutionPayment: 200}, Auth: n.auth(a, ethtest.URL),
 	}, true)).require(t, http.StatusAccepted)
 	require.EqualValues(t, 200, n.paymentTerms(t, usWest, a).MaxExecutionPayment)
+	time.Sleep(settleTime)
+	staked := n.payloadBid(t, tokyo, a).Message
+	require.EqualValues(t, []uint64{100, 0}, []uint64{uint64(staked.Value), uint64(staked.ExecutionPayment)})
 	payProposer(201*gwei).requireRefusal(t, onchain.NotCounted)
 	payProposer(200*gwei).require(t, http.StatusOK)
 	time.Sleep(settleTime)
@@ -105,9 +105,7 @@ func TestBidsOfBothKindsRankByWhatTheProposerCounts(t *testing.T) {
 func TestTheAuthOfARequestForABidSetsNoCapAfterwards(t *testing.T) {
 	n := startStaked(t)
 	for range 4 { // a busy machine may miss a slot
-		slot := n.nextAuction()
-		a := slot.Final().Attributes
-		sleepUntil(slot.Start)
+		a := n.nextAuction().Final().Attributes
 		n.call(t, tokyo, payloadBidPath(a), sszType, ethtest.Encode(n.auth(a, ethtest.URL), true))
 		time.Sleep(settleTime)
 		replay := n.call(t, usWest, "/eth/v1/builder/builder_preferences/"+a.Proposer.String(), sszType, ethtest.Encode(&builderapi.BuilderPreferencesRequest{

@@ -8,8 +8,8 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
+	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
 // The list of proposers rests on a quorum's word of at most dutiesAge ago, and waits dutiesLimit for one.
@@ -126,27 +126,28 @@ func (r *Relay) checkWishes(key auction.Key, header *eth.SignedBuilderBid) error
 
 // SetPaymentCap implements serve.Backend.
 func (r *Relay) SetPaymentCap(ctx context.Context, slot auction.Slot, proposer auction.PublicKey, limit eth.Gwei) (isFirst bool, _ error) {
+	arrived := r.networkTime().Add(-web.Age(ctx))
 	if err := r.checkProposer(ctx, slot, proposer); err != nil {
 		return false, err
 	}
 	_, sent := r.preferences.PaymentCap(slot, proposer)
-	return !sent, r.preferences.SetPaymentCap(ctx, slot, proposer, limit)
+	return !sent, r.preferences.SetPaymentCap(ctx, slot, proposer, limit, arrived)
 }
 
 // ClosePaymentCap implements serve.Backend.
 func (r *Relay) ClosePaymentCap(slot auction.Slot, proposer auction.PublicKey) {
 	duty, last := ingest.Duty{Slot: slot, Proposer: proposer}, r.capClosed.Load()
-	if last != nil && *last == duty || r.level() < level.Mended || !r.Proposes(slot, proposer) {
+	if last != nil && *last == duty || !r.Proposes(slot, proposer) {
 		return
 	}
-	closing := new(duty)
+	closing, asked := new(duty), r.networkTime()
 	if _, sent := r.preferences.PaymentCap(slot, proposer); !r.capClosed.CompareAndSwap(last, closing) || sent {
 		return
 	}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), dutiesLimit)
 		defer cancel()
-		if r.preferences.ClosePaymentCap(ctx, slot, proposer) != nil {
+		if r.preferences.ClosePaymentCap(ctx, slot, proposer, asked) != nil {
 			r.capClosed.CompareAndSwap(closing, nil) // the next request tries again
 		}
 	}()

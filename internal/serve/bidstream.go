@@ -47,7 +47,7 @@ func (a *API) streamBids(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	a.closeCap(s.bidRequest, s.last)
+	a.backend.ClosePaymentCap(s.key.Slot, s.proposer)
 	ctx, cancel := context.WithTimeout(r.Context(), max(s.left(), 0)+streamOvertime)
 	defer cancel()
 	defer context.AfterFunc(a.lifetime, cancel)()

@@ -26,15 +26,8 @@ func (a *API) getPayloadBid(w http.ResponseWriter, r *http.Request) error {
 	if !ok {
 		return nil
 	}
-	a.closeCap(request, a.backend.Now())
+	a.backend.ClosePaymentCap(request.key.Slot, request.proposer)
 	return a.serveBid(w, r, request, auth)
-}
-
-// closeCap keeps whoever has seen a request's auth from sending a cap with it. A proposer that asks long before its slot may yet send its own.
-func (a *API) closeCap(request bidRequest, wantedAt time.Time) {
-	if a.backend.Network().SlotAt(wantedAt.Add(clockDisparity)) >= request.key.Slot {
-		a.backend.ClosePaymentCap(request.key.Slot, request.proposer)
-	}
 }
 
 func (a *API) submitPreferences(w http.ResponseWriter, r *http.Request) error {

@@ -43,7 +43,7 @@ type Backend interface {
 	URLs() []string
 	// Proposes reports whether the duties, as last heard, give a slot to a validator.
 	Proposes(auction.Slot, auction.PublicKey) bool
-	// ClosePaymentCap notes that an authenticated validator wants its bid. It does not wait.
+	// ClosePaymentCap notes that an authenticated validator wants its bid, so that whoever has seen its auth can send no cap. It does not wait.
 	ClosePaymentCap(auction.Slot, auction.PublicKey)
 	// SetPaymentCap stores an authenticated validator's cap, if it proposes the slot. Any but the first is ignored, as it may be a replay.
 	SetPaymentCap(context.Context, auction.Slot, auction.PublicKey, eth.Gwei) (isFirst bool, _ error)

@@ -75,30 +75,6 @@ func (t *Table) WishesOn(slot auction.Slot, dependentRoot auction.Hash, proposer
 	return eth.Registration{Validator: proposer, FeeRecipient: recipient, GasLimit: gasLimit}, found
 }
 
-// SetPaymentCap stores on a quorum the most that a slot's proposer counts of a promised payment, unless another cap came first.
-func (t *Table) SetPaymentCap(ctx context.Context, slot auction.Slot, proposer auction.PublicKey, limit eth.Gwei) error {
-	if err := t.offer(ctx, paymentCap, slot, newEntry(proposer, eth.Address{}, uint64(limit))); err != nil {
-		return err
-	} else if mark, _, _ := t.get(paymentCap, slot, proposer[:]); mark == noneSent {
-		return auction.Refuse(auction.TooLate, "the bid for slot %d has been asked for already, so it takes no cap", slot)
-	}
-	return nil
-}
-
-// noneSent is in place of the zeros of a cap that ClosePaymentCap stored.
-var noneSent = eth.Address{1}
-
-// ClosePaymentCap settles that a proposer has sent none, unless it has. v0.6.0 would read that as a cap of zero.
-func (t *Table) ClosePaymentCap(ctx context.Context, slot auction.Slot, proposer auction.PublicKey) error {
-	return t.offer(ctx, paymentCap, slot, newEntry(proposer, noneSent, 0))
-}
-
-// PaymentCap returns the cap that a proposer has sent, if it has.
-func (t *Table) PaymentCap(slot auction.Slot, proposer auction.PublicKey) (_ eth.Gwei, sent bool) {
-	mark, limit, found := t.get(paymentCap, slot, proposer[:])
-	return eth.Gwei(limit), found && mark != noneSent
-}
-
 // ConfirmSlots makes what is read of some slots, and of some proposers' terms, no older than what a quorum had confirmed maxAge before the call.
 func (t *Table) ConfirmSlots(ctx context.Context, slots []auction.Slot, maxAge time.Duration, proposers ...auction.PublicKey) error {
 	keys := keysOf(standingTerms, proposers)

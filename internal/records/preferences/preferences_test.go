@@ -65,17 +65,29 @@ func TestFirstPreferencesStandThoughARelayHearsOnlyTheSecond(t *testing.T) {
 	})
 }
 
-func TestClosingKeepsACapThatWasSentAndRefusesAnyOther(t *testing.T) {
+func TestAFirstCapIsJudgedByWhenItArrivedAndNotByWhenItIsWritten(t *testing.T) {
 	_, tables := openAll(t)
-	require.NoError(t, tables[0].SetPaymentCap(t.Context(), 5, validator, 7))
-	for _, slot := range []auction.Slot{5, 6} {
-		require.NoError(t, tables[4].ClosePaymentCap(t.Context(), slot, validator))
-	}
-	require.NoError(t, tables[5].SetPaymentCap(t.Context(), 5, validator, 9))
-	requireCap(t, tables, 7)
-	requireRefusal(t, tables[5].SetPaymentCap(t.Context(), 6, validator, 9), auction.TooLate)
-	_, sent := tables[5].PaymentCap(6, validator)
+	asked := time.Now()
+	require.NoError(t, tables[4].ClosePaymentCap(t.Context(), 5, validator, asked))
+	requireRefusal(t, tables[5].SetPaymentCap(t.Context(), 5, validator, 9, asked.Add(2*clockSlack)), auction.TooLate)
+	_, sent := tables[5].PaymentCap(5, validator)
 	require.False(t, sent)
+
+	require.NoError(t, tables[0].SetPaymentCap(t.Context(), 5, validator, 7, asked.Add(-50*time.Millisecond)))
+	require.NoError(t, tables[5].SetPaymentCap(t.Context(), 5, validator, 9, asked.Add(time.Second)))
+	requireCap(t, tables, 7)
+}
+
+func TestARelayThatMissedTheRequestForABidRefusesALaterCap(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, tables := openAll(t)
+		n.SetDown(true, 5)
+		require.NoError(t, tables[0].ClosePaymentCap(t.Context(), 2, validator, time.Now()))
+		n.Settle(t)
+		n.SetDown(false, 5)
+		requireRefusal(t, tables[5].SetPaymentCap(t.Context(), 2, validator, 9, time.Now().Add(2*clockSlack)), auction.TooLate)
+		n.Settle(t)
+	})
 }
 
 func requireCap(t *testing.T, tables []*Table, want eth.Gwei) {
@@ -91,11 +103,11 @@ func TestTheFirstCapStandsAndLaterOnesAreIgnored(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n, tables := openAll(t)
 		n.SetDown(true, 5)
-		require.NoError(t, tables[0].SetPaymentCap(t.Context(), 5, first.Validator, 60))
+		require.NoError(t, tables[0].SetPaymentCap(t.Context(), 5, first.Validator, 60, time.Now()))
 		n.Settle(t)
 		n.SetDown(false, 5)
-		require.NoError(t, tables[5].SetPaymentCap(t.Context(), 5, first.Validator, eth.NoCap))
-		require.NoError(t, tables[0].SetPaymentCap(t.Context(), 5, first.Validator, 0))
+		require.NoError(t, tables[5].SetPaymentCap(t.Context(), 5, first.Validator, eth.NoCap, time.Now()))
+		require.NoError(t, tables[0].SetPaymentCap(t.Context(), 5, first.Validator, 0, time.Now()))
 		requireCap(t, tables, 60)
 	})
 }
@@ -107,7 +119,7 @@ func TestAFloodOfRivalCapsEndsWithOneThatNeverChanges(t *testing.T) {
 	for i := range seen {
 		flood.Go(func() error {
 			table := tables[i%len(tables)]
-			err := table.SetPaymentCap(t.Context(), 5, first.Validator, eth.Gwei(1+i))
+			err := table.SetPaymentCap(t.Context(), 5, first.Validator, eth.Gwei(1+i), time.Now())
 			seen[i], _ = table.PaymentCap(5, first.Validator)
 			return err
 		})
@@ -120,7 +132,7 @@ func TestAFloodOfRivalCapsEndsWithOneThatNeverChanges(t *testing.T) {
 func TestACapThatFailedInACutIsSettledOnceTheCutEnds(t *testing.T) {
 	n, tables := openAll(t)
 	n.SetDown(true, 0, 1, 2, 4)
-	require.Error(t, tables[5].SetPaymentCap(t.Context(), 5, first.Validator, 60))
+	require.Error(t, tables[5].SetPaymentCap(t.Context(), 5, first.Validator, 60, time.Now()))
 	require.Eventually(t, func() bool { return tables[5].Count() == 1 }, time.Minute, time.Millisecond)
 	_, sent := tables[5].PaymentCap(5, first.Validator)
 	require.False(t, sent)

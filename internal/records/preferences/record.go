@@ -39,7 +39,7 @@ type kind byte
 
 const (
 	wishes     kind = iota // a fee recipient and a gas limit
-	paymentCap             // 20 zeros or noneSent, and an amount of gwei
+	paymentCap             // 20 zeros, and an amount of gwei or, under a closingName, Unix milliseconds
 
 	// The rest came with format 3. All but the first are dated.
 	fixedTerms    // the digest of an edition or zeros, and the terms
