@@ -66,6 +66,7 @@ func TestEnvelopeVerdicts(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			mux := http.NewServeMux()
 			mux.Handle("GET /eth/v1/node/version", cannedAnswer{200, `{"data":{"version":"Lighthouse/v1"}}`})
+			mux.Handle("GET /eth/v1/node/syncing", saying(`{"data":{}}`))
 			mux.Handle("GET /eth/v1/beacon/headers/{id}", c.header)
 			mux.Handle("POST /eth/v2/beacon/blocks", c.block)
 			mux.Handle("GET "+envelopesPath+"/{id}", c.held)

@@ -3,7 +3,9 @@ package beacon
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
+	"regexp"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -97,7 +99,7 @@ func (n *node) findPayload(ctx context.Context, p payloadOf, final bool) (auctio
 		return auction.Unreachable, err
 	case held.root != p.root:
 		return auction.Unreachable, errors.New("the reply is not the block's header")
-	case held.optimistic:
+	case held.optimistic, p.enveloped && !n.hasExecuted(ctx, p.root):
 		return auction.Unproven, nil
 	case p.enveloped && !n.peerless.Load() || n.provesPublic(held):
 		return auction.Broadcast, nil
@@ -105,4 +107,21 @@ func (n *node) findPayload(ctx context.Context, p payloadOf, final bool) (auctio
 		return auction.Rejected, nil // it shows an invalid block just as it does an orphan
 	}
 	return auction.Held, nil
+}
+
+var saysOptimistic = regexp.MustCompile(`"execution_optimistic"\s*:\s*true`)
+
+// hasExecuted is for Gloas, where a header's flag is about the payload that its block builds on. The envelope's own flag is only in its JSON,
+// and Teku leaves it out, so the head's must agree. The envelope comes last, since a node that drops it is no longer optimistic.
+func (n *node) hasExecuted(ctx context.Context, root auction.Hash) bool {
+	if state, err := n.syncState(ctx); err != nil || state.Optimistic {
+		return false
+	}
+	envelope, err := n.open(ctx, http.MethodGet, envelopesPath+"/"+root.String(), http.Header{"Accept": {"application/json"}}, nil)
+	if err != nil {
+		return false
+	}
+	defer envelope.Close()
+	head, err := io.ReadAll(io.LimitReader(envelope, envelopeHead))
+	return err == nil && !saysOptimistic.Match(head)
 }

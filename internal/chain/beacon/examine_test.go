@@ -35,6 +35,17 @@ func after(delay time.Duration, handler http.Handler) http.HandlerFunc {
 	}
 }
 
+// inJSON shows the envelope in SSZ, and otherwise answers as told.
+func inJSON(handler http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Accept") == sszType {
+			shows.ServeHTTP(w, r)
+		} else {
+			handler.ServeHTTP(w, r)
+		}
+	}
+}
+
 // examined gives some nodes an envelope, and returns what an examination reports five seconds later.
 func examined(t *testing.T, final bool, nodes ...examinee) (reports []auction.Verdict) {
 	t.Helper()
@@ -66,22 +77,25 @@ func TestANodesLackOfAPayloadCountsOnlyIfItCouldHaveImportedIt(t *testing.T) {
 		node examinee
 		want auction.Verdict
 	}{
-		"200, and imported":      {examinee{answer: takes, lookup: shows}, auction.Broadcast},
-		"blamed, and imported":   {examinee{answer: blames, lookup: shows}, auction.Broadcast},
-		"200, and dropped":       {examinee{answer: takes, lookup: lacks}, auction.Dropped},
-		"a bare 202":             {examinee{answer: cannedAnswer{status: 202}, lookup: lacks}, auction.Dropped},
-		"it came by gossip":      {examinee{answer: cannedAnswer{400, "Already received"}, lookup: lacks}, auction.Dropped},
-		"Nimbus's refusal":       {examinee{answer: nimbus, lookup: lacks}, auction.Dropped},
-		"the engine's refusal":   {examinee{answer: blames, lookup: lacks}, auction.InvalidPayload},
-		"still at work":          {examinee{answer: after(10*time.Second, takes), lookup: lacks}, auction.Unproven},
-		"it has just said 200":   {examinee{answer: after(4500*time.Millisecond, takes), lookup: lacks}, auction.Unproven},
-		"held unexecuted":        {examinee{answer: takes, lookup: shows, header: heldUnexecuted}, auction.Unproven},
-		"an equivocation":        {examinee{answer: cannedAnswer{400, "already exists: block is equivocated"}, lookup: lacks}, auction.Rejected},
-		"its engine failed":      {examinee{answer: cannedAnswer{202, "ExecutionPayloadError(RequestFailed)"}, lookup: lacks}, auction.Unreachable},
-		"its engine is away":     {examinee{answer: takes, lookup: lacks, state: `"el_offline":true`}, auction.Unreachable},
-		"its engine is behind":   {examinee{answer: takes, lookup: lacks, state: `"is_optimistic":true`}, auction.Unreachable},
-		"it never took it":       {examinee{answer: cannedAnswer{status: 503}, lookup: lacks}, auction.Unreachable},
-		"a proxy lacks the path": {examinee{answer: takes, lookup: http.NotFoundHandler()}, auction.Unreachable},
+		"200, and imported":           {examinee{answer: takes, lookup: shows}, auction.Broadcast},
+		"blamed, and imported":        {examinee{answer: blames, lookup: shows}, auction.Broadcast},
+		"200, and dropped":            {examinee{answer: takes, lookup: lacks}, auction.Dropped},
+		"a bare 202":                  {examinee{answer: cannedAnswer{status: 202}, lookup: lacks}, auction.Dropped},
+		"it came by gossip":           {examinee{answer: cannedAnswer{400, "Already received"}, lookup: lacks}, auction.Dropped},
+		"Nimbus's refusal":            {examinee{answer: nimbus, lookup: lacks}, auction.Dropped},
+		"the engine's refusal":        {examinee{answer: blames, lookup: lacks}, auction.InvalidPayload},
+		"still at work":               {examinee{answer: after(10*time.Second, takes), lookup: lacks}, auction.Unproven},
+		"it has just said 200":        {examinee{answer: after(4500*time.Millisecond, takes), lookup: lacks}, auction.Unproven},
+		"held unexecuted":             {examinee{answer: takes, lookup: shows, header: heldUnexecuted}, auction.Unproven},
+		"only its head is unexecuted": {examinee{answer: takes, lookup: shows, state: `"is_optimistic":true`}, auction.Unproven},
+		"only its envelope is":        {examinee{answer: takes, lookup: inJSON(saying(`{"version":"gloas", "execution_optimistic": true,"data":{`))}, auction.Unproven},
+		"dropped during the look":     {examinee{answer: takes, lookup: inJSON(lacks)}, auction.Unproven},
+		"an equivocation":             {examinee{answer: cannedAnswer{400, "already exists: block is equivocated"}, lookup: lacks}, auction.Rejected},
+		"its engine failed":           {examinee{answer: cannedAnswer{202, "ExecutionPayloadError(RequestFailed)"}, lookup: lacks}, auction.Unreachable},
+		"its engine is away":          {examinee{answer: takes, lookup: lacks, state: `"el_offline":true`}, auction.Unreachable},
+		"its engine is behind":        {examinee{answer: takes, lookup: lacks, state: `"is_optimistic":true`}, auction.Unreachable},
+		"it never took it":            {examinee{answer: cannedAnswer{status: 503}, lookup: lacks}, auction.Unreachable},
+		"a proxy lacks the path":      {examinee{answer: takes, lookup: http.NotFoundHandler()}, auction.Unreachable},
 	} {
 		require.Equal(t, []auction.Verdict{c.want}, examined(t, true, c.node), name)
 	}
