@@ -29,16 +29,15 @@ func (n *Network) checkBidType(trace SignedTrace, wallet Address, frame Frame, b
 	if wallet == (Address{}) || trace.FeeRecipient == wallet {
 		return nil
 	}
-	endsInPaying := func(payee Address) bool {
-		frame.Trace.FeeRecipient = payee
-		return n.paymentFlaw(&frame, b) == ""
-	}
+	frame.Trace.FeeRecipient = wallet
+	// A simulator takes a last transfer for the payment, even if a contract passes it on and so has no change of balance.
+	last := lastTransaction(b)
 	switch trustless := trace.Pays(wallet); {
-	case endsInPaying(wallet) == trustless:
+	case (n.paymentFlaw(&frame, b) == "") == trustless:
 		return nil
 	case !trustless:
 		return auction.Refuse(WrongBidType, "the block pays the network's wallet, so its bid type must be trustless-full")
-	case endsInPaying(trace.FeeRecipient):
+	case last != nil && last.To() != nil && Address(*last.To()) == trace.FeeRecipient:
 		return auction.Refuse(WrongBidType, "the block pays the proposer, so its bid type must be trusted")
 	}
 	// An access list has no opening balances, so any change may be the whole value.

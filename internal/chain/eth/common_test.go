@@ -151,6 +151,19 @@ func TestABlockThatMayPayBothPayeesHasOneType(t *testing.T) {
 	requireRefusal(t, err, eth.WrongBidType, "may pay the proposer")
 }
 
+func TestABlockThatEndsInPayingAContractOfTheProposersHasOneType(t *testing.T) {
+	f := newCommonFixture(0)
+	// The contract passes the money on, so the access list shows only the wallet's income.
+	f.bid.Payment, f.bid.Wallet = ethtest.Payment(f.bid.FeeRecipient, f.bid.Value), ethtest.CoopWallet
+	s := f.submit()
+	s.Trace.Wallet = ethtest.CoopWallet
+	_, err := f.validate(s)
+	requireRefusal(t, err, eth.WrongBidType, "must be trusted")
+	s.Trace.Wallet = eth.Address{}
+	_, err = f.validate(s)
+	require.NoError(t, err)
+}
+
 func FuzzCommonSubmission(f *testing.F) {
 	s := newCommonFixture(0).submit()
 	f.Add(s.SSZ())
