@@ -44,7 +44,9 @@ func TestAProposerIsReportedOnlyIfItsSecondBlockTakesTheStake(t *testing.T) {
 	for name, c := range map[string]struct {
 		same, unstaked, foreign, enveloped bool
 		// The loser was the head for a while, or the node only lists it. Otherwise the relay gave it to the node.
-		head, listed      bool
+		head, listed bool
+		// The node has imported the loser, and has no peer to send it to.
+		withheld          bool
 		proposer          int
 		failures, reports int32
 	}{
@@ -55,6 +57,12 @@ func TestAProposerIsReportedOnlyIfItsSecondBlockTakesTheStake(t *testing.T) {
 		"only the winner is listed":       {listed: true, same: true},
 		"it is listed, with its envelope": {listed: true, enveloped: true},
 		"another validator's is listed":   {listed: true, proposer: 1},
+		"the loser was withheld":          {withheld: true, reports: 1},
+		"a withheld block has no rival":   {withheld: true, same: true},
+		"its rival has an envelope":       {withheld: true, enveloped: true},
+		"its rival takes no stake":        {withheld: true, unstaked: true},
+		"its rival has another's bid":     {withheld: true, foreign: true},
+		"its rival is another's":          {withheld: true, proposer: 1},
 		"the same block won":              {same: true},
 		"it has its envelope":             {enveloped: true},
 		"it takes no stake":               {unstaked: true},
@@ -75,7 +83,7 @@ func TestAProposerIsReportedOnlyIfItsSecondBlockTakesTheStake(t *testing.T) {
 			}
 
 			var reports atomic.Int32
-			mux, root := holdingBoth(network, first, won, c.head), won.Root()
+			mux, root := holdingBoth(network, first, won, c.head || c.withheld), won.Root()
 			if c.listed {
 				mux.Handle("GET /eth/v1/beacon/headers", cannedAnswer{200, fmt.Sprintf(`{"data":[{"root":"%s"},{"root":"%s"}]}`, root, first.Root())})
 			}
@@ -103,7 +111,8 @@ func TestAProposerIsReportedOnlyIfItsSecondBlockTakesTheStake(t *testing.T) {
 				}
 				return nil
 			})
-			if c.head || c.listed {
+			client.feeds[0].node.peerless.Store(c.withheld)
+			if c.head || c.listed || c.withheld {
 				client.Look(8, nil, false, func(Held) {})
 			} else {
 				block, err := eth.ParseBeaconBlock(network, first.SSZ(), true)
