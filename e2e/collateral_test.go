@@ -203,3 +203,16 @@ func TestABuilderOwesForAnInvalidBlockThatWasSoldThoughItsEntryRelayDied(t *test
 	require.Equal(t, config.Ether(auction.Wei(0.5e18)), *account.Owes)
 	require.Contains(t, signed, account.Debts[0].BlockHash)
 }
+
+func TestARequestWithNoDateIsServedAsAPledgeFails(t *testing.T) {
+	n := startSecured(t)
+	n.pledge(t, chain.InvalidExtraData, func(parent *chain.Parent, _ ethtest.Header, verdict func() answer) bool {
+		answered := make(chan answer, 1)
+		go func() { answered <- verdict() }()
+		for len(answered) == 0 {
+			require.NotContains(t, string(n.call(t, usEast, headerPath(parent), sszType, nil).body), "no longer covers it")
+			time.Sleep(2 * time.Millisecond)
+		}
+		return true
+	})
+}

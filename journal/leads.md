@@ -13,9 +13,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 
 ## Read in the code
 
-- After a reorg that is undone, `bid_caps` may give the other branch's stake (`Accounts.latest`).
-- A proposer's contract that passes its payment on has no change of balance, so its block may pass as both bid types.
-- A Gloas block that a node has imported but withheld would count as public in a report for slashing.
 - A header request that waits for the tables asks again with its first date, which may by then be too old. That may explain the early Gloas refusals above.
 - Relays rely on three calls that the Beacon API has deprecated: the `head` event, v1 of `node/version`, and `GET blinded_blocks`. Lighthouse 9 sends `head` only as it imports a block.
 - A pause makes the cores count as full for 3 s, which may delay a large bid's retry by 2 s.

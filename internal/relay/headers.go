@@ -43,6 +43,10 @@ func (r *Relay) header(ctx context.Context, q headers.Query) (*eth.SignedBuilder
 	}
 	winner := headers.Winner{Proposer: header.Trace.Proposer, ParentRoot: header.ParentRoot}
 	if err := cmp.Or(asError(r.grounds(*bid).WhyNotSell(bid)), asError(q.Vet(winner)), r.treasury.WhyNotSign(bid.Key, header), r.checkWishes(bid.Key, header)); err != nil {
+		if bid.Pledged && q.Moment == nil && !q.Passed { // with no date to agree on, the next best need not wait for a cut
+			q.Passed = true
+			return r.header(ctx, q)
+		}
 		return nil, err
 	}
 	if h := &r.headers; h.lastServed.Load() != bid { // for the record, should its block be bid again

@@ -35,10 +35,11 @@ func (r *Relay) knownPayment(bid auction.Bid) (payment delivery.Payment) {
 	if bid.Header == nil {
 		return payment
 	}
+	isJudged := false
 	if judged := r.payments.Load(); judged != nil {
-		payment = (*judged)[bid.ID]
+		payment, isJudged = (*judged)[bid.ID]
 	}
-	if book := r.stakeBook.Book(); payment.WhyNot() == nil && book.Stopped() {
+	if book := r.stakeBook.Book(); payment.WhyNot() == nil && (book.Stopped() || !isJudged && bid.Pledged && r.network.InGloas(bid.Key.Slot)) {
 		header, err := eth.ParseHeader(new(bid))
 		payment = delivery.Payment{Staked: err == nil && header.Unsigned().Staked, Stake: book}
 	}
@@ -47,6 +48,7 @@ func (r *Relay) knownPayment(bid auction.Bid) (payment delivery.Payment) {
 
 func (r *Relay) judgePayments(ctx context.Context) {
 	for range wait.Every(ctx, judgePaymentsEvery) {
+		r.treasury.Follow(r.Serves)
 		found, agreed := payments{}, map[auction.Slot]bool{}
 		for bid := range r.headers.snapshot.Load().Replaceable() {
 			slot := bid.Key.Slot

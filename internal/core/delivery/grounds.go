@@ -27,6 +27,7 @@ type Payment struct {
 
 var (
 	stakeStopped = auction.Refuse(auction.Unavailable, "the stake has stopped since the bid was taken")
+	unsimulated  = auction.Refuse(auction.Unavailable, "the best bid takes stake, and has not passed its simulation")
 	passingOver  = auction.Refuse(auction.Unavailable, "the best bid is being passed over, as its builder's last block is in doubt")
 )
 
@@ -40,6 +41,9 @@ func (p Payment) WhyNot() *auction.Refusal {
 
 // WhyNotSell is what a proposer is told whose winner may not be sold.
 func (g Grounds) WhyNotSell(bid *auction.Bid) *auction.Refusal {
+	if bid.Pledged && g.Payment.Staked { // v0.6.0 pledges these
+		return unsimulated
+	}
 	suspect := g.LastSlot.Bars(bid.Key, bid.Rank.Builder)
 	if suspect != nil && bid.Replaceable() {
 		suspect = passingOver
@@ -55,7 +59,7 @@ func (g Grounds) WhyNotTake(bid *auction.Bid) *auction.Refusal {
 // PassesOver reports whether a bid that is not firm gives way to the next best for now. A doubt that may be this relay's alone only refuses.
 func (g Grounds) PassesOver(bid *auction.Bid) bool {
 	if !g.Payment.Confirmed {
-		g.Payment = Payment{}
+		g.Payment = Payment{Staked: g.Payment.Staked}
 	}
 	return g.WhyNotSell(bid) != nil && !g.Withdraws(bid)
 }

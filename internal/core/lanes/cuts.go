@@ -74,6 +74,13 @@ func (k *Keeper) onSale(l *lane) (bids []*auction.Bid) {
 	if streamed := k.window.Unpledged(l.key).Of(l.latest.Rank.Builder).Top(); streamed != nil && !streamed.IsCut() {
 		bids = append(bids, streamed)
 	}
+	// A pledge comes back from under a later one once it passes.
+	steps := k.window.Lanes(l.key).Of(l.latest.Rank.Builder).Steps()
+	for _, step := range steps[:max(len(steps)-1, 0)] {
+		if step.Bid.Pledged && !step.Bid.IsCut() && k.staysFarBelow(l, step.Bid) {
+			bids = append(bids, step.Bid)
+		}
+	}
 	for bid := range k.standing(l.key) {
 		if bid.Rank.Builder == l.latest.Rank.Builder {
 			bids = append(bids, bid)

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
@@ -161,5 +162,37 @@ func TestASuspectsRefusedReplacementStillEndsItsEarlierBid(t *testing.T) {
 		require.Equal(t, auction.BuilderNotAllowed, code)
 		suspect(entry, b, false)
 		s.settleOn(key, floor)
+	})
+}
+
+// A relay of v0.6.0 pledges such a bid.
+func TestAPledgeOfStakeIsPassedOverUntilItHasPassed(t *testing.T) {
+	tellOfCollateral(t, func(s story) {
+		key := s.open(1)
+		floor, b := s.save(key, 50, euWest), s.pledge(key, 100, nil, s.follower(usEast))
+		b.staked = true
+		s.settleOn(key, floor)
+		s.runFor(2 * time.Second)
+		s.settleOn(key, b)
+	})
+}
+
+func TestAPledgeThatWasLoweredIsNotStreamedOnceItPasses(t *testing.T) {
+	tellOfCollateral(t, func(s story) {
+		key, entry := s.open(1), s.follower(usEast)
+		s.save(key, 5, euWest)
+		s.replacing, s.simulation = true, 600*ms
+		high, low := s.sequence(s.newBid(key, 90, secured)), s.sequence(s.newBid(key, 60, secured))
+		s.offer(high, entry)
+		s.runFor(120 * ms)
+		s.offer(low, entry)
+		var streamed *bid
+		for end := s.now + 2*time.Second; s.now < end; s.runFor(5 * ms) {
+			s.query(entry, headers.Query{Key: key, Passed: true}, func(a host.Answer) {
+				streamed = s.ledger.find(a.Bid)
+				require.NotSame(t, high, streamed)
+			})
+		}
+		require.Same(t, low, streamed)
 	})
 }

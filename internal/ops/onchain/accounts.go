@@ -127,6 +127,17 @@ func (a *Accounts) finish(au *audit, account stake.Account) {
 	maps.DeleteFunc(a.blocks, func(_ auction.Hash, b beacon.BidBlock) bool { return b.Slot+spare < account.Settled })
 }
 
+// Follow makes the auction that is served the newest. One whose parent comes back is not opened again.
+func (a *Accounts) Follow(served func(auction.Key) bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, au := range a.audits {
+		if au.account != nil && au.key.Slot == a.latest.key.Slot && !served(a.latest.key) && served(au.key) {
+			a.latest = au
+		}
+	}
+}
+
 // obtain asks the relay's own nodes, and then some voters.
 func (a *Accounts) obtain(ctx context.Context, root auction.Hash) (stake.Account, error) {
 	voters := slices.DeleteFunc(slices.Clone(a.books.Roster().AllVoters()), func(id roster.RelayID) bool { return id == a.self })

@@ -149,3 +149,21 @@ func TestAMissOnOneBranchStopsEveryRelayUntilOneResumes(t *testing.T) {
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return relays[0].admit(a, 70) == nil }, 10*time.Second, time.Millisecond)
 }
+
+func TestTheStakeOnOfferIsThatOfABranchThatCameBack(t *testing.T) {
+	// Block 2 is a rival of block 1, and takes 30 gwei.
+	r := startRelays(t, branch{0: {}, 1: {Slot: 1, Payload: named(1)}, 2: {Slot: 1, Payload: named(2), Builder: 3, Value: 30}}, nil, nil)[0]
+	first := r.on(1)
+	require.NoError(t, r.admit(first, 80))
+	rival := *first
+	rival.ParentHash, rival.ParentRoot = named(2), named(2)
+	r.Open(rival.Opening())
+	require.NoError(t, r.admit(&rival, 70))
+	for _, c := range []struct {
+		served auction.Key
+		want   eth.Gwei
+	}{{rival.Opening().Key, 70}, {first.Opening().Key, 80}, {auction.Key{}, 80}} {
+		r.Follow(func(key auction.Key) bool { return key == c.served })
+		require.Equal(t, c.want, r.Terms(first.Slot, first.Proposer).MaxStakeBid)
+	}
+}
