@@ -195,7 +195,7 @@ func (s *bidStream) run(ctx context.Context, socket *websocket.Conn, seen sight)
 		case seen.endsSale():
 			return websocket.StatusPolicyViolation, seen.code
 		case seen.err == nil && seen.isLast && seen.bid == nil && s.sent != nil:
-			return websocket.StatusTryAgainLater, auction.Replaced // no message takes a bid back
+			return websocket.StatusTryAgainLater, s.whyNotWinner(ctx) // no message takes a bid back
 		case seen.err == nil && seen.isLast:
 			return websocket.StatusNormalClosure, ""
 		}
@@ -204,6 +204,14 @@ func (s *bidStream) run(ctx context.Context, socket *websocket.Conn, seen sight)
 		}
 	}
 	return websocket.StatusTryAgainLater, auction.Unavailable
+}
+
+// whyNotWinner is for a bid that was sent though the last moment has none. It may only have reached the other voters late.
+func (s *bidStream) whyNotWinner(ctx context.Context) auction.Code {
+	if now := s.look(ctx, false); now.err == nil && now.bid == nil {
+		return auction.Replaced
+	}
+	return auction.Unavailable
 }
 
 func (s *bidStream) send(ctx context.Context, socket *websocket.Conn, bid *eth.SignedBuilderBid) error {

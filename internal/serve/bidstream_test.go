@@ -123,6 +123,7 @@ func TestABidStreamSendsEachWinnerUpToOneMoment(t *testing.T) {
 		"a blocked leader":   {-1000, []change{{-2000, two, nil}, {-800, nil, blocked}, {-700, one, nil}}, []string{"2 at -1000", "1 at -700", "close 1000 at -100"}},
 		"a blocked winner":   {-1000, []change{rising[0], {-800, nil, blocked}}, []string{"1 at -1000", "close 1008builder_not_allowed at -100"}},
 		"a late last look":   {-1000, []change{rising[0], {-100, nil, late}}, []string{"1 at -1000", "close 1013unavailable at -100"}},
+		"a withdrawn bid":    {-1000, []change{rising[0], {-800, nil, nil}}, []string{"1 at -1000", "close 1013replaced at -100"}},
 		"a parent that goes": {-1000, []change{rising[0], {-800, nil, auction.ParentGone}}, []string{"1 at -1000", "close 1008abandoned_parent at -800"}},
 	} {
 		inSlot(t, c.arrives, func(t *testing.T) {
@@ -137,6 +138,22 @@ func TestABidStreamSendsEachWinnerUpToOneMoment(t *testing.T) {
 			require.Equal(t, c.want, readAll(t, r.open(t)), name)
 		})
 	}
+}
+
+// A region whose packets are lost has a bid before a quorum echoes it.
+func TestAStreamCallsNoBidReplacedThatIsStillOnSale(t *testing.T) {
+	bid := gloasBid(t, 1)
+	inSlot(t, -1000, func(t *testing.T) {
+		lastLookIsOver := false
+		r := newGloasRelay(func(ms int) (*eth.SignedBuilderBid, error) {
+			if ms == -100 && !lastLookIsOver {
+				lastLookIsOver = true
+				return noBid(ms)
+			}
+			return bid, nil
+		})
+		require.Equal(t, []string{"1 at -1000", "close 1013unavailable at -100"}, readAll(t, r.open(t)))
+	})
 }
 
 func TestABidStreamIsRefusedBeforeItOpens(t *testing.T) {
