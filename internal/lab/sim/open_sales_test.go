@@ -28,3 +28,23 @@ func TestAProposerGetsABidThatCameJustAfterALateReorg(t *testing.T) {
 	})
 	knownbug.Expect(t, "Y1", breach)
 }
+
+func TestAnAuctionHasABidWhileItsOnlyBuilderLowersFar(t *testing.T) {
+	var breach error
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key := s.open(1)
+		s.settleOn(key, s.store(key, 1000, 2, s.follower(tokyo)))
+		s.simulation = 600 * ms
+		lower := s.sequence(s.newBid(key, 900, 2))
+		s.offer(lower, s.follower(tokyo))
+		s.runFor(350 * ms)
+		s.poll(everyone, key, func(_ *relay, a host.Answer) {
+			if a.Bid == nil {
+				breach = errors.New("the proposer got no bid while the lower one was being stored")
+			}
+		})
+		s.runFor(time.Second)
+		s.settleOn(key, lower)
+	})
+	knownbug.Expect(t, "Y2", breach)
+}
