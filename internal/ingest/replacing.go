@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/lanes"
 	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
 var (
@@ -119,7 +120,8 @@ func (s *session) checkSignature(ctx context.Context, offer *Offer) error {
 		}
 		offer.Fetch = func(context.Context, func(payload.Piece)) (payload.Payload, error) { return pieces, nil }
 	}
-	return offer.Trace.Verify(s.api.backend.Network())
+	// A lowering counts even if its stream has ended since.
+	return s.api.mux.Replacements.Run(context.WithoutCancel(ctx), web.ClientOf(s.request), func() error { return offer.Trace.Verify(s.api.backend.Network()) })
 }
 
 // needConsent keeps a bid that is firm only by its builder's listing from being stored on a list that is out of date.

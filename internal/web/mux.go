@@ -30,6 +30,8 @@ type Mux struct {
 	Log *slog.Logger
 	// Checks is the queue for Check.
 	Checks *Queue
+	// Replacements is the queue for the signatures of streamed bids that replace others. Those that come while one waits need one check between them.
+	Replacements *Queue
 	// Proxies may name their clients, and must. Set it before Listen.
 	Proxies []netip.Prefix
 
@@ -69,6 +71,7 @@ func NewMux(log *slog.Logger) *Mux {
 	m.streams = m.Report("streams", &Limiter{What: "bytes for streams", Total: connectionMemory * 7 / 8})
 	m.unprovedPace, m.provedPace = &Queue{What: "requests", Cores: quarter, Overdue: 50 * time.Millisecond}, &Queue{What: "requests", Cores: 2 * quarter}
 	m.Checks = m.ReportQueue("cores", &Queue{What: "signatures", Width: half, Cores: float64(half)})
+	m.Replacements = &Queue{What: "replacements", Width: half, Cores: quarter}
 	m.smallBodies = m.ReportQueue("cores", &Queue{What: "bodies", Width: half, Cores: quarter})
 	m.largeBodies = m.ReportQueue("cores", &Queue{What: "large bodies", Width: half, Cores: quarter, Longest: 4 * longestJob})
 	m.unprovedStreams = m.ReportQueue("cores", &Queue{What: "bodies", Cores: quarter})

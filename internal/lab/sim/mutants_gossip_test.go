@@ -89,6 +89,10 @@ var gossipMutants = []mutant{
 		"best(^known, Everyone)", "winner",
 	},
 	{
+		"a quorum settles no tie for the higher bid", Agreed, "agreement/agreement.go",
+		"winner = best(0, 0);", "winner = best(^known, Everyone);",
+	},
+	{
 		"a word counts only for the moments that it has reached", Agreed, "agreement/agreement.go",
 		"moment < s.until && s.oldest", "s.oldest",
 	},

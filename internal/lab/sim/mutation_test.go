@@ -147,6 +147,7 @@ var stories = map[string]string{
 	"a stuck disk stops only the slots that it lacks":          "TestASlotIsSoldWhileEveryDiskIsStuckOnTheNext",
 	"only a quorum moves the window":                           "TestTwoVotersThatRunAheadMoveNobodysWindow",
 	"a voter that resumes merges its checkpoint":               "TestAClaimOutlastsACrashOfEveryRelay",
+	"a quorum settles no tie for the higher bid":               "TestNoDateIsRefusedWhenThatLeavesABareQuorum",
 	"a vote expires": "TestForgottenVotesAcknowledgeNothing",
 }
 

@@ -59,7 +59,7 @@ func TestNoDateIsRefusedWhenThatLeavesABareQuorum(t *testing.T) {
 		for seed := range uint64(100) {
 			loseAsABidIsStored(t, seed, sites, 1, sites/2, got)
 		}
-		if assert.Zero(t, got.split); got.refused > 0 {
+		if assert.Zero(t, got.split, "VIOLATION of %s: %v", Agreed, got); got.refused > 0 {
 			breach = errors.New(got.String())
 		}
 	}
