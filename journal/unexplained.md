@@ -7,6 +7,7 @@ None of these has a test yet. Most were on cores that other work had filled, whi
 | `kestrel`, seed 817425868, **on a quiet machine** | The load fell 11 s behind, voters used twice their usual CPU, and neither slot was sold. The same seed later passed. The load never waits for a relay, so the devnet's own process, which also carries the links, probably stalled. Stopping that for 11 s, with 15 relays, made the load 9 s late and lost that slot, and the next was sold. Why it would have stalled is not known. The devnet now reports a stall of its own of over 2 s, with its CPU time, collections and goroutines |
 | Five relays under random faults | In 6 of 21 runs a delivery took 1.0 to 3.7 s, just after a relay had started ([selling](selling.md#late-deliveries)). That did not recur with cores to spare |
 | `chaos`, seed 7103, two runs on three cores | One delivery took 1,031 ms |
+| `chaos` on lopsided links, seed 3123863851, beside other networks and a compiler on four cores | One envelope left 1.1 s after its block was signed. The same seed passed on two cores of its own |
 | A tester's run of pledges under faults, seed 9303, beside two other such runs | Two deliveries took 1,099 and 1,217 ms, in slots in which a wiped relay started. Their bids, with simulations of about 0.1 s, had taken over 1.3 s before any fault, so the cores were probably full. Alone, that seed passed at 7f0bca1f |
 | Relays, nodes and load on three cores | A block of 10,000 transactions took 1.1 to 1.6 s. A slow publication sends the payload to every region, which adds to the load. [Now](bugs/s10-collapse.md) relays that only saw the block on the chain do not, but the run was not repeated |
 | `replacing` with random faults, seed 72, at 18be5e53 | One best bid with no answer ([making way](making-way.md)). Also one unsold slot, which like seed 71's may have met [a moment with no bid](bugs/lanes-no-bid.md). Neither history was kept |

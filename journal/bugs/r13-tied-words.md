@@ -27,5 +27,31 @@ These are simulated, with three bids and a cut 50 to 200 ms later. Each cell has
 **What remains.** With a bare quorum, one voter makes a tie. In the seeds that were read, it had spoken for the moment before it heard of the bid at all, and so had no doubt. A shorter lead cures most of those, and delays every header by 28 ms.
 `TestNoDateIsRefusedWhenThatLeavesABareQuorum` is expected to fail.
 
-**Not built: a second round.** The lost region may have served either bid on three words, so a round can settle a tie only if no relay answers on fewer than four regions of five, as in Fast Paxos.
-A bare quorum would then need that round for every date. Its p99 wait above is 165 ms, and one more trip of up to 90 would break the 200 ms for as long as the regions were down.
+## A second round
+
+**None is safe on top of the present rule.** Let A echo 5 and B echo 4, and let C's packets be lost while it still hears them. If C echoed 5 it has served 5, and if it echoed 4 it has served 4.
+A and B get the same messages in both runs, however many rounds they hold. So whatever they name, one of the runs has two winners. Two mutants settle the tie, one each way, and both are caught:
+"a word that is missing may be higher" and "a quorum settles no tie for the higher bid".
+
+**So the first round must answer less,** as in Fast Paxos. That was built, and run in the simulator.
+
+- One round was enough if four regions of five agreed, or three of three, or a quorum that all doubted the rest. Any quorum could then tell which one bid might have been served.
+- Each voter gave a second word. That was the first words' winner once it was proved, or else that one bid, as soon as the missing regions had been silent for 40 ms. The present rule was applied to the second words.
+- To give it its best chance, words were pushed every 20 ms even in a calm, and kept for 400 ms.
+
+Each cell has the requests that healthy relays refused, and then those that took over 200 ms. The last three rows are from `TestHealthyRegionsGoOnSelling -bursts 4`, with a bid every 25 ms.
+
+| | Requests | One round | Two rounds |
+|---|---|---|---|
+| Two regions of five are cut off as a bid is stored | 30,000 | 51, 1 | 9, 425 |
+| One of three is | 20,000 | 118, 0 | 44, 191 |
+| Two regions die | 5,700 | 0, 0 | 0, 4 |
+| Two regions flap | 5,700 | 0, 0 | 52, 666 |
+| One region of three loses two voters | 4,200 | 0, 4 | 344, 528 |
+
+No round split. But every date between a loss and the doubts needs both rounds, where few had been tied. Six of that test's fourteen cases broke the 200 ms, so it was not kept.
+The last row is worse than it need be, since only wholly silent regions were doubted. The refusals that remained were not traced. A second word can be lost as a first can, and tie the rest again.
+
+With the first round left as it is, the same second round refused 2 and 13 in the first two rows, and one date had two winners.
+
+**Not built.** A bid's holders hear of it before they speak for its moment, so only their low echoes might need a second round. One winner would then rest on stamps and on holders' memory, and no attempt warns of a cut.

@@ -15,4 +15,4 @@ The tips then took the child's going for proof that the ancestor had gone.
 
 **Cost.** None. If the ancestor lacked its payload too, it is still not served, but the answer is 503.
 
-**Not reproduced.** The same refusal after a pause of 9 s, which stays a [lead](../leads.md).
+**Not reproduced.** The same refusal after a pause of 9 s, which stays a [lead](../leads.md). In 38 such pauses of running Gloas relays, some across missed slots and withheld payloads, none of 6,913 answers was `abandoned_parent`.
