@@ -54,7 +54,9 @@ func start(conn *stream.Conn, welcome stream.Answer, dialer Dialer, relayURL str
 		unanswered: make(map[uint64]*offer),
 	}
 	go c.uploads.run(ctx)
-	go func() { c.fail(conn.Serve(ctx, c.handle, func() {})) }()
+	go func() {
+		c.fail(conn.Serve(ctx, func(record stream.Record) error { return c.handle(ctx, record) }, func() {}))
+	}()
 	return c
 }
 
@@ -178,7 +180,7 @@ func (c *Client) send(record stream.Record, slot Slot, produce producer, answere
 	return nil
 }
 
-func (c *Client) handle(record stream.Record) error {
+func (c *Client) handle(ctx context.Context, record stream.Record) error {
 	switch record.Kind {
 	case stream.KindAnswer:
 		return c.handleAnswer(record)
@@ -197,6 +199,8 @@ func (c *Client) handle(record stream.Record) error {
 			bid.shared.Store(&shared)
 		}
 		return err
+	case stream.KindWhichRoot:
+		return c.handleWhichRoot(ctx, record)
 	case stream.KindReceipt:
 		c.uploads.progress.update(gotReceipt)
 		return nil

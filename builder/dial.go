@@ -32,6 +32,9 @@ type Dialer struct {
 	EndOnNewTerms bool
 	// Receipts has the relay acknowledge each chunk of an upload, for Client.Progress.
 	Receipts bool
+	// FindRoot, if set, is asked on which of some parent beacon roots a block is built, when its bid names none and seems beaten.
+	// It returns zero for none of them. After an error the bid gets NotNeeded. Calls may overlap.
+	FindRoot func(fork string, pieces func() ([]Piece, error), roots []Hash) (Hash, error)
 }
 
 // Dial connects to a relay with the default options. See Dialer.Dial.
@@ -96,6 +99,7 @@ func (d Dialer) authenticate(ctx context.Context, conn *stream.Conn, relay endpo
 	}
 	hello := challenge.Sign(key)
 	hello.WatchTop, hello.EndOnNewTerms, hello.Receipts = d.OnTopBid != nil, d.EndOnNewTerms, d.Receipts
+	hello.FindsRoots = d.FindRoot != nil
 	if d.Authorization != nil {
 		hello.Builder, hello.Authorization = d.Authorization.Builder, d.Authorization
 	}

@@ -33,7 +33,8 @@ type link struct {
 	log       *slog.Logger
 	counters  linkCounters
 	// status asks the relay whether it is in service.
-	status func() error
+	status  func() error
+	hashing spareTime
 
 	mu   sync.Mutex
 	open *stream
@@ -130,7 +131,7 @@ func (l *link) dial(ctx context.Context, dialer builder.Dialer) (*builder.Client
 
 // connect holds one stream, and returns why it ended.
 func (l *link) connect(ctx context.Context) error {
-	client, err := l.dial(ctx, builder.Dialer{EndOnNewTerms: true, Receipts: true})
+	client, err := l.dial(ctx, builder.Dialer{EndOnNewTerms: true, Receipts: true, FindRoot: l.findRoot})
 	if err != nil {
 		return err
 	}

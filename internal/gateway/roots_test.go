@@ -2,13 +2,18 @@ package gateway_test
 
 import (
 	"context"
+	"net"
+	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/gateway"
 	"github.com/tollgate-relay/tollgate/internal/gateway/tcpbids"
@@ -54,37 +59,89 @@ func TestAnEarlierRelaysOutbidOfAnUnreadBidIsNotFinal(t *testing.T) {
 	})
 }
 
-// The burst is more than a relay reads at once. Each bid that it leaves unread is sent again, as the manual says.
+// beatEveryBid has a relay settle each bid as beaten on one root, with others announced. Any that is offered again is saved.
+func (r *relay) beatEveryBid(on auction.Hash, announced ...*eth.Attributes) {
+	r.firm.Store(true)
+	roots := validation.NewRoots(&validation.Pipeline{Network: r.network, Announced: func(auction.Key) []*eth.Attributes { return announced }})
+	r.judgeWith(func(ctx context.Context, offer *ingest.Offer) error {
+		time.Sleep(50 * time.Millisecond)
+		beaten, settled := *offer, make(chan error, 1)
+		beaten.Answer = func(err error) { settled <- err }
+		roots.Settle(ctx, validation.Job{Offer: &beaten, Arrived: time.Now()}, auction.UnneededOn(on), func() { settled <- r.save(ctx, &beaten) })
+		return <-settled
+	})
+}
+
 func TestNoBidOfABurstOverTCPIsOutbidOnAnotherRoot(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		r, other := startRelay(t, networkIn(eth.Electra)), auction.Hash{9}
-		r.firm.Store(true)
-		roots := validation.NewRoots(&validation.Pipeline{Network: r.network, Announced: func(auction.Key) []*eth.Attributes { return nil }})
-		r.judgeWith(func(ctx context.Context, offer *ingest.Offer) error {
-			time.Sleep(50 * time.Millisecond)
-			settled := make(chan error, 1)
-			beaten := &ingest.Offer{Trace: offer.Trace, Fetch: offer.Fetch, Answer: func(err error) { settled <- err }}
-			roots.Settle(ctx, validation.Job{Offer: beaten, Arrived: time.Now()}, auction.UnneededOn(other), func() { settled <- nil })
-			return <-settled
-		})
+		r := startRelay(t, networkIn(eth.Electra))
+		r.beatEveryBid(auction.Hash{9})
 		tcp, bid := startGateway(t, gateway.Config{}, r).dialTCP(t, 0), smallBid(r.network).SSZ()
-		bursts := 0
-		for unread := 50; unread > 0; time.Sleep(time.Second) {
-			bursts++
-			require.LessOrEqual(t, bursts, 5)
+		burst := func(bids int) map[string]int {
 			var sent []func(context.Context) (tcpbids.Answer, error)
-			for range unread {
+			for range bids {
 				sent = append(sent, tcp.Send(0, bid))
 			}
+			texts := map[string]int{}
 			for _, await := range sent {
-				if answer := answerTo(t, await); answer.Refusal().Code == auction.UnknownParent {
-					unread--
-				} else {
-					require.Equal(t, "not read, and outbid only if it is built on "+other.String()+" [not_needed]", answer.Text)
-					require.Equal(t, auction.UnneededOn(other), answer.Refusal())
-				}
+				texts[answerTo(t, await).Text]++
 			}
+			return texts
 		}
-		require.Greater(t, bursts, 1)
+		const unknown = "payload attributes not (yet) known"
+		require.Equal(t, map[string]int{unknown: 50}, burst(50))
+
+		// A relay asks about 128 bids a second.
+		texts, unread := burst(150), tcpbids.Answer{Text: "not read, and outbid only if it is built on " + auction.Hash{9}.String() + " [not_needed]"}
+		require.Positive(t, texts[unread.Text])
+		require.Equal(t, 150, texts[unknown]+texts[unread.Text])
+		require.Equal(t, auction.UnneededOn(auction.Hash{9}), unread.Refusal())
 	})
+}
+
+func TestAGatewayFindsABeatenBidsRootAndUploadsNothing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Electra))
+		own := ethtest.Attributes(r.network, slot, ethtest.Hash("parent", 1), 0)
+		r.beatEveryBid(own.ParentRoot)
+		f, bid := startGateway(t, gateway.Config{}, r), smallBid(r.network)
+		f.bid(t, bid).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
+		require.Less(t, r.link.sent.Load(), int64(4<<10))
+
+		r.beatEveryBid(auction.Hash{9}, own)
+		f.requireSaved(t, bid, r)
+	})
+}
+
+// It would take a run of any other answer for a stall, and checks the root itself.
+func TestOnlyAnEarlierGatewayIsToldOutbidOfAnUnreadBid(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Electra))
+		r.refuseWith(auction.UnneededOn(auction.Hash{9}))
+		for isGateway, want := range map[bool]string{true: "outbid on 0x09", false: "not_needed on 0x09"} {
+			var heard overheard
+			dialer := builder.Dialer{EndOnNewTerms: isGateway, Receipts: isGateway, DialContext: func(ctx context.Context, network, address string) (_ net.Conn, err error) {
+				heard.Conn, err = bubble.Dial(ctx, network, address)
+				return &heard, err
+			}}
+			client, err := dialer.Dial(t.Context(), "http://"+r.link.Addr().String(), ethtest.Builder(0))
+			require.NoError(t, err)
+			_, err = client.Submit(t.Context(), smallBid(r.network).SSZ())
+			require.NoError(t, err)
+			synctest.Wait()
+			require.Contains(t, string(heard.bytes), want)
+			require.NoError(t, client.Close())
+		}
+	})
+}
+
+type overheard struct {
+	net.Conn
+	bytes []byte
+}
+
+func (o *overheard) Read(p []byte) (int, error) {
+	n, err := o.Conn.Read(p)
+	o.bytes = append(o.bytes, p[:n]...)
+	return n, err
 }

@@ -12,27 +12,36 @@ const (
 	longestCharge = 50 * time.Millisecond
 )
 
-// spareTime runs work that can be done without, one job at a time.
+// spareTime runs work that can be done without.
 type spareTime struct {
-	busy   sync.Mutex
+	busy sync.Mutex
+
+	mu     sync.Mutex
 	paidAt time.Time
 }
 
-// try starts a job if there is time for it, and reports whether it did.
+// try starts a job if there is time for it and the last has ended, and reports whether it did.
 func (s *spareTime) try(job func()) bool {
-	if !s.busy.TryLock() {
-		return false
-	}
-	start := time.Now()
-	owed := max(s.paidAt.Sub(start), 0)
-	if owed > spareAhead {
-		s.busy.Unlock()
+	if !s.hasTime() || !s.busy.TryLock() {
 		return false
 	}
 	go func() {
 		defer s.busy.Unlock()
-		job()
-		s.paidAt = start.Add(owed + spareShare*min(time.Since(start), longestCharge))
+		s.spend(job)
 	}()
 	return true
+}
+
+func (s *spareTime) hasTime() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Until(s.paidAt) <= spareAhead
+}
+
+func (s *spareTime) spend(job func()) {
+	start := time.Now()
+	job()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.paidAt = start.Add(max(s.paidAt.Sub(start), 0) + spareShare*min(time.Since(start), longestCharge))
 }

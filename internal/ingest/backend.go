@@ -95,6 +95,10 @@ type Offer struct {
 	// Unless arrived is nil, Fetch gives it each piece that is sent, as soon as it has been
 	// hashed and in any order. It leaves out those that a stream skips, and some of a JSON body's.
 	Fetch func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error)
+	// Unasked is set if the sender sends the payload whether or not it is wanted.
+	Unasked bool
+	// FindRoot, unless nil, asks the sender.
+	FindRoot RootFinder
 	// Foresight may be set before Fetch is called. Only a whole body has a use for it.
 	Foresight *submission.Foresight
 	// Answer is called exactly once: with nil if the bid is saved, or else with

@@ -36,6 +36,9 @@ type session struct {
 	network  uint64
 	listed   bool
 	receipts bool
+	// findsRoots is set if the client can be asked for a bid's root, and checksOutbid if it is a gateway of v0.6.0. That
+	// looks for the root only after outbid, and takes a run of not_needed for a stall.
+	findsRoots, checksOutbid bool
 	// replacing is set if its welcome let bids have a sequence.
 	replacing bool
 	// onConsent is set if the client may make bids firm because its welcome said so, as a gateway does.
@@ -92,7 +95,7 @@ func (a *API) openStream(w http.ResponseWriter, r *http.Request) error {
 
 func (s *session) run(ctx context.Context, hello stream.Hello) error {
 	s.conn.LimitBacklog(s.share.backlog)
-	s.receipts = hello.Receipts
+	s.receipts, s.findsRoots, s.checksOutbid = hello.Receipts, hello.FindsRoots, hello.Receipts && hello.EndOnNewTerms && !hello.FindsRoots
 	if hello.WatchTop {
 		go func() {
 			// A stream that has not agreed to be ended may have bids on it, and its client does not reconnect.
@@ -168,7 +171,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	}
 	offer := &Offer{
 		Trace: trace, ParentRoot: offered.ParentRoot, Trustless: offered.Trustless, Sender: s.sender, Network: s.network, Authenticated: true, Sequence: offered.Sequence,
-		MakesDeltas: offered.MakesDeltas, Pessimistic: offered.Pessimistic,
+		MakesDeltas: offered.MakesDeltas, Pessimistic: offered.Pessimistic, FindRoot: s.rootFinder(id, slot),
 		Fetch: func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {
 			ctx, cancel := silence.Watch(ctx, s.chunks.Load, func() bool { return s.api.sessions.waitsElsewhere(s, bid) })
 			defer cancel()
@@ -226,6 +229,8 @@ func (s *session) answer(id uint64, success auction.Code, err error) {
 	}
 	if _, named := (*auction.Refusal)(&answer).BeatenOn(); answer.Code == auction.Outbid && !named {
 		answer.Detail = "" // Nearly every answer is this one, and the code says it all.
+	} else if named && s.checksOutbid {
+		answer.Code = auction.Outbid
 	}
 	s.send(answer.Record(id))
 }

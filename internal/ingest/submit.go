@@ -45,7 +45,7 @@ func (a *API) submit(r *http.Request, body *web.Body) error {
 	answer := make(chan error, 1)
 	var taken atomic.Bool // by Fetch, or by an eviction that comes first
 	offer := &Offer{
-		Trace: bid.Trace, ParentRoot: bid.Trace.ParentRoot, Trustless: bid.Trustless, Pessimistic: bid.Pessimistic,
+		Trace: bid.Trace, ParentRoot: bid.Trace.ParentRoot, Trustless: bid.Trustless, Pessimistic: bid.Pessimistic, Unasked: true,
 		Sender: sender, Network: body.Client.Network(), Throttle: a.mux.Throttle(body.Client), Answer: func(err error) { answer <- err },
 	}
 	offer.Fetch = func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {

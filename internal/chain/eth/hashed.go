@@ -8,15 +8,15 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
-// BlockHasher returns a function that gives a payload's block hash under any parent beacon root.
-func BlockHasher(fork Fork, p payload.Payload) (func(root auction.Hash) auction.Hash, error) {
+// FindRoot returns the one of some parent beacon roots under which a payload has its block hash, or zero.
+func FindRoot(fork Fork, p payload.Payload, roots []auction.Hash) (none auction.Hash, _ error) {
 	b, err := submission.Sort(fork, p)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	frame, err := ParseFrame(fork, b.Frame.Whole)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	transactions := make([][]byte, len(b.Transactions))
 	for i, piece := range b.Transactions {
@@ -24,5 +24,10 @@ func BlockHasher(fork Fork, p payload.Payload) (func(root auction.Hash) auction.
 	}
 	trie := TransactionsTrie(TrieLeaves(transactions), func(i int) []byte { return transactions[i] })
 	accessList := auction.Hash(crypto.Keccak256Hash(b.AccessList...))
-	return func(root auction.Hash) auction.Hash { return frame.BlockHash(trie, root, accessList) }, nil
+	for _, root := range roots {
+		if frame.BlockHash(trie, root, accessList) == frame.Trace.BlockHash {
+			return root, nil
+		}
+	}
+	return none, nil
 }

@@ -83,6 +83,8 @@ type Hello struct {
 	EndOnNewTerms bool
 	// Receipts asks for KindReceipt records.
 	Receipts bool
+	// FindsRoots allows KindWhichRoot records.
+	FindsRoots bool
 	// Authorization is set if the signature is a gateway's.
 	Authorization *Authorization
 }
@@ -91,6 +93,7 @@ const (
 	watchTopFlag = 1 << iota
 	endOnNewTermsFlag
 	receiptsFlag
+	findsRootsFlag
 
 	helloSize = keySize + signatureSize + 1
 )
@@ -106,6 +109,9 @@ func (h Hello) Record() Record {
 	}
 	if h.Receipts {
 		flags |= receiptsFlag
+	}
+	if h.FindsRoots {
+		flags |= findsRootsFlag
 	}
 	body := slices.Concat(h.Builder[:], h.Signature[:], []byte{flags})
 	if h.Authorization != nil {
@@ -124,6 +130,7 @@ func ParseHello(body []byte) (h Hello, err error) {
 	flags := body[helloSize-1]
 	h.Builder, h.Signature = auction.PublicKey(body), bls.Signature(body[keySize:])
 	h.WatchTop, h.EndOnNewTerms, h.Receipts = flags&watchTopFlag != 0, flags&endOnNewTermsFlag != 0, flags&receiptsFlag != 0
+	h.FindsRoots = flags&findsRootsFlag != 0
 	return h, nil
 }
 

@@ -36,6 +36,9 @@ const (
 	KindAuction Kind = 0x07
 	// KindReceipt says that a chunk has been read, if the hello asked for that. It has no body.
 	KindReceipt Kind = 0x0a
+	// KindWhichRoot asks on which of some parent beacon roots a bid is built, if the hello allowed that. Its body is a WhichRoot.
+	// The reply is an upload of one piece: that root, or zeros.
+	KindWhichRoot Kind = 0x0b
 )
 
 // Records that the builder sends.

@@ -20,13 +20,14 @@ const (
 	// Beaten blocks are read at this many bytes a second, so that they hold up no better bid. Each counts for at least leastBeaten.
 	beatenRate, leastBeaten = 4 << 20, 32 << 10
 	beatenAtOnce            = 4
-	// beatenPatience covers the wait for a turn, and the upload.
+	// beatenPatience covers the wait for a turn, and the reply.
 	beatenPatience = 500 * time.Millisecond
 )
 
 var unannouncedRoot = auction.Refuse(auction.UnknownParent, "the block is built on no beacon root that has been announced for its slot and parent")
 
-// Roots reads bids that seem beaten and name no parent beacon root, which only a whole block shows.
+// Roots finds the parent beacon roots of bids that seem beaten and name none. Only a whole block shows that, and its upload
+// would hold up the builder's next bid. So the sender is asked, or a body is read that is being sent anyway.
 type Roots struct {
 	pipeline *Pipeline
 	places   *semaphore.Weighted
@@ -45,69 +46,71 @@ func NewRoots(p *Pipeline) *Roots {
 // on another is offered again, with that root named. Settle does not block.
 func (r *Roots) Settle(ctx context.Context, job Job, unneeded *auction.Refusal, offerAgain func()) {
 	offer := job.Offer
-	if !r.hasTime() {
+	if offer.FindRoot == nil && !offer.Unasked || !r.hasTime() {
 		offer.Answer(unneeded)
 		return
 	}
 	r.charge(leastBeaten)
 	go func() {
-		var pieces payload.Payload
-		var hashOn func(auction.Hash) auction.Hash
+		var root auction.Hash
+		beatenOn, _ := unneeded.BeatenOn()
 		err := guard.Run(func() (err error) {
-			pieces, hashOn, err = r.read(ctx, offer)
+			root, err = r.awaitRoot(ctx, job, beatenOn)
 			return err
 		})
-		fits := func(root auction.Hash) bool { return hashOn(root) == offer.Trace.BlockHash }
-		switch beatenOn, _ := unneeded.BeatenOn(); {
+		switch {
 		case err != nil:
 			offer.Answer(unneeded)
-		case fits(beatenOn):
+		case root == beatenOn:
 			offer.Answer(replication.Outbid)
-		case !r.nameRoot(ctx, job, fits):
+		case root == auction.Hash{}:
 			offer.Answer(unannouncedRoot)
 		default:
-			offer.Fetch = func(context.Context, func(payload.Piece)) (payload.Payload, error) { return pieces, nil }
+			offer.ParentRoot = root
 			offerAgain()
 		}
 	}()
 }
 
-func (r *Roots) read(ctx context.Context, offer *ingest.Offer) (uploaded payload.Payload, hashOn func(auction.Hash) auction.Hash, err error) {
-	ctx, cancel := context.WithTimeout(ctx, beatenPatience)
-	defer cancel()
-	fork, err := r.pipeline.Network.ForkAt(offer.Trace.Slot)
-	if err != nil || r.places.Acquire(ctx, 1) != nil {
-		return nil, nil, errNotNow
-	}
-	defer r.places.Release(1)
-	if !r.hasTime() {
-		return nil, nil, errNotNow
-	}
-	bytes := beatenRate // an upload that fails may have been of any size
-	defer func() { r.charge(max(bytes-leastBeaten, 0)) }()
-	if uploaded, err = offer.Fetch(ctx, nil); err != nil {
-		return nil, nil, err
-	}
-	pieces, err := expand(uploaded)
-	if err != nil {
-		return nil, nil, err
-	}
-	bytes = pieces.Size()
-	hashOn, err = eth.BlockHasher(fork, pieces)
-	return uploaded, hashOn, err
+// awaitRoot returns the root that a block fits, or zero unless that is the likely one or is announced in time.
+func (r *Roots) awaitRoot(ctx context.Context, job Job, likely auction.Hash) (root auction.Hash, err error) {
+	offer, tried := job.Offer, []auction.Hash{likely}
+	isSettled := func() bool { return err != nil || root != auction.Hash{} }
+	root, err = r.find(ctx, offer, tried)
+	r.pipeline.await(ctx, job, offer.Trace.Builder, func() bool {
+		for _, a := range r.pipeline.Announced(offer.Trace.Key()) {
+			if !isSettled() && !slices.Contains(tried, a.ParentRoot) {
+				tried = append(tried, a.ParentRoot)
+				root, err = r.find(ctx, offer, tried)
+			}
+		}
+		return isSettled()
+	})
+	return root, err
 }
 
-// nameRoot gives an offer the root that its block fits, if that is announced in time.
-func (r *Roots) nameRoot(ctx context.Context, job Job, fits func(auction.Hash) bool) (named bool) {
-	offer := job.Offer
-	r.pipeline.await(ctx, job, offer.Trace.Builder, func() bool {
-		announced := r.pipeline.Announced(offer.Trace.Key())
-		if at := slices.IndexFunc(announced, func(a *eth.Attributes) bool { return fits(a.ParentRoot) }); at >= 0 {
-			offer.ParentRoot, named = announced[at].ParentRoot, true
-		}
-		return named
-	})
-	return named
+func (r *Roots) find(ctx context.Context, offer *ingest.Offer, roots []auction.Hash) (none auction.Hash, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, beatenPatience)
+	defer cancel()
+	if r.places.Acquire(ctx, 1) != nil {
+		return none, errNotNow
+	}
+	defer r.places.Release(1)
+	if offer.FindRoot != nil {
+		return offer.FindRoot(ctx, roots)
+	}
+	fork, err := r.pipeline.Network.ForkAt(offer.Trace.Slot)
+	if err != nil || !r.hasTime() {
+		return none, errNotNow
+	}
+	bytes := beatenRate // a body that fails may have inflated to any size
+	defer func() { r.charge(max(bytes-leastBeaten, 0)) }()
+	pieces, err := offer.Fetch(ctx, nil)
+	if err != nil {
+		return none, err
+	}
+	bytes, offer.Fetch = pieces.Size(), func(context.Context, func(payload.Piece)) (payload.Payload, error) { return pieces, nil }
+	return eth.FindRoot(fork, pieces, roots)
 }
 
 func (r *Roots) hasTime() bool {

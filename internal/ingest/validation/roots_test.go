@@ -31,7 +31,7 @@ func TestABeatenBidWithNoRootIsOutbidOnlyOnceItIsRead(t *testing.T) {
 		settle := func(on *eth.Attributes, bytes int, stalls bool) auction.Code {
 			s := ethtest.NewBid(network, on, ethtest.Builder(0), auction.Wei(1)).Submit(ethtest.NewBody(eth.Fulu, 1, bytes, 0))
 			outcome := make(chan auction.Code, 1)
-			offer := &ingest.Offer{Trace: s.Trace, Answer: func(err error) { outcome <- err.(*auction.Refusal).Code }} //nolint:errorlint // None is wrapped.
+			offer := &ingest.Offer{Trace: s.Trace, Unasked: true, Answer: func(err error) { outcome <- err.(*auction.Refusal).Code }} //nolint:errorlint // None is wrapped.
 			offer.Fetch = func(ctx context.Context, _ func(payload.Piece)) (payload.Payload, error) {
 				if stalls {
 					<-ctx.Done()
@@ -51,5 +51,17 @@ func TestABeatenBidWithNoRootIsOutbidOnlyOnceItIsRead(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Equal(t, auction.Outbid, settle(old, 2000, false))
 		require.Equal(t, auction.NotNeeded, settle(old, 2000, true))
+	})
+}
+
+func TestABeatenBidIsNeverUploaded(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		answered, unneeded := make(chan error, 1), auction.UnneededOn(auction.Hash{1})
+		offer := &ingest.Offer{Answer: func(err error) { answered <- err }, Fetch: func(context.Context, func(payload.Piece)) (payload.Payload, error) {
+			t.Error("its payload was asked for")
+			return nil, context.Canceled
+		}}
+		NewRoots(&Pipeline{Network: ethtest.Network(eth.Fulu, time.Now(), 12*time.Second)}).Settle(t.Context(), Job{Offer: offer}, unneeded, nil)
+		require.Equal(t, unneeded, <-answered)
 	})
 }
