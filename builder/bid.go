@@ -93,7 +93,7 @@ type Bid struct {
 	// and the relay then takes it from the pieces.
 	Trace SignedTrace
 	// ParentRoot is the beacon block that the bid is built on. It may be left zero, but then
-	// a beaten bid is answered later, and is either read or answered NotNeeded: see Answer.BeatenOn.
+	// a beaten bid is answered later, and with NotNeeded unless Dialer.FindRoot finds it: see Answer.BeatenOn.
 	ParentRoot Hash
 	// RootSigned is set if the signature covers ParentRoot, as in the Gloas layout of helix and ultra sound.
 	RootSigned bool

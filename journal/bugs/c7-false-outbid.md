@@ -55,4 +55,4 @@ rbuilder (6037fa72) goes on bidding after any of the wordings that we weighed:
 | "payload attributes not (yet) known", and our sentence in `note` | Passes over it as not accepted. We chose this. The relay does not know the bid's attributes, and a builder that reads no further sends it again |
 
 rbuilder has no TCP client, so that answer is the sentence, with the root. `TestNoBidOfABurstOverTCPIsOutbidOnAnotherRoot` is back, with the relay's own reader, and fails without this fix.
-All 50 bids must still end in `unknown_parent`, though those past the relay's 4 MiB a second do so only when they are sent again.
+All 50 bids must still get `unknown_parent`. Of 150 more, those that the relay has no time for must be told the root. [L18](l18-beaten-uploads.md) has since changed who reads a streamed block.
