@@ -70,6 +70,10 @@ func (r *Relay) perform(effect host.Effect) {
 		go r.examine(e)
 	case delivery.Keep:
 		go r.keepSale(e)
+	case delivery.Recall:
+		r.recall(e)
+	case delivery.PerhapsDelivered:
+		go r.recordPerhaps(e)
 	case delivery.Pin:
 		r.payloads.Soon(func(c *courier.Courier) { c.Pin(e.Bid.Ref()) })
 		go r.contentsOf(e.Block, e.Bid)

@@ -2,12 +2,15 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/level"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 	"github.com/tollgate-relay/tollgate/internal/records/sales"
 )
 
@@ -18,8 +21,35 @@ func (r *Relay) sales() sales.Folder {
 func (r *Relay) keepSale(e delivery.Keep) {
 	if r.level() < level.Mended {
 		return
+	} else if e.NoLonger {
+		r.sales().Drop(e.Sale)
 	} else if err := r.sales().Keep(e.Sale); err != nil {
 		r.log.Warn("could not store a claim", "slot", e.Sale.Key.Slot, "error", err)
+	}
+}
+
+// keepForgotten comes before this run's first checkpoint, which would hide the loss of the last.
+func (r *Relay) keepForgotten(found datadir.Contents) (err error) {
+	if found.Checkpoint != nil || membership.LevelOn(found.Records) < level.Mended {
+		return nil
+	}
+	var last auction.Slot
+	for _, record := range found.Records {
+		last = max(last, record.Recovery.Slot)
+	}
+	for _, sale := range delivery.Forgotten(last) {
+		err = errors.Join(err, r.sales().Keep(sale))
+	}
+	return err
+}
+
+func (r *Relay) recall(e delivery.Recall) {
+	r.beacon.Recall(e.Slot, func(blockHash auction.Hash) { r.driver.step(node.Recalled{Slot: e.Slot, BlockHash: blockHash}) })
+}
+
+func (r *Relay) recordPerhaps(e delivery.PerhapsDelivered) {
+	if err := r.ledger.Suppose(e.Bid); err != nil {
+		r.log.Warn("could not record a delivered block yet", "slot", e.Bid.Key.Slot, "error", err)
 	}
 }
 

@@ -57,7 +57,17 @@ type Examine struct {
 }
 
 // Keep asks for a sale to be written to disk, which nothing waits for. If it has no row at a later start, it is given to Kept.
-type Keep struct{ Sale message.Sale }
+type Keep struct {
+	Sale message.Sale
+	// NoLonger asks for it to be deleted instead.
+	NoLonger bool
+}
+
+// Recall asks which payload this relay's beacon nodes have imported for a past slot. Recalled follows for each that has one.
+type Recall struct{ Slot auction.Slot }
+
+// PerhapsDelivered asks for a row that says that a bid's block is public, and that nobody knows whether this network sold it.
+type PerhapsDelivered struct{ Bid *auction.Bid }
 
 // Followed is news of how an attempt at a block on the chain went.
 type Followed struct {

@@ -197,6 +197,11 @@ func (d *Deliverer) onLocated(from host.Route, reply *message.Located) {
 	for _, r := range d.recordings {
 		r.search.take(from, reply, d.Now)
 	}
+	for _, u := range d.unrecorded {
+		if u.search != nil {
+			u.search.take(from, reply, d.Now)
+		}
+	}
 	if s := d.slots[reply.Locate.Slot]; s != nil {
 		for _, c := range s.claims {
 			for _, sale := range c.sales {

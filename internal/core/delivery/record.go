@@ -100,7 +100,7 @@ func (d *Deliverer) advanceRecording(r *recording) (finished bool) {
 		return true
 	}
 	told := func(id roster.RelayID) bool { return s.replied(id) && len(s.bids) > 0 }
-	if d.askVoters(s, told) && (s.hasBetterStaged() || len(s.bids) != 1 && !d.Due(r.startedAt+recordPatience)) {
+	if d.askVoters(s, told) && (s.hasBetterStaged() || (r.kept || len(s.bids) != 1) && !d.Due(r.startedAt+recordPatience)) {
 		d.Broadcast(slices.DeleteFunc(d.followers(), s.replied), &s.question)
 	}
 	return d.Due(r.startedAt + recordLimit)

@@ -44,7 +44,7 @@ func (d *Deliverer) addSales(c *claim, news ...message.Sale) {
 		if c.has(s.Root) && !slices.ContainsFunc(c.sales, func(known *sale) bool { return known.Sale == s }) {
 			c.sales = append(c.sales, &sale{Sale: s, trial: d.newTrial(s.Key.Slot)})
 			if d.Self.Voter {
-				d.Emit(Keep{s})
+				d.Emit(Keep{Sale: s})
 			}
 		}
 	}

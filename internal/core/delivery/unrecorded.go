@@ -21,6 +21,8 @@ type unrecorded struct {
 	published, kept bool
 	looks           int
 	nextLook        time.Duration
+	// search is for the block that the chain has in place of a forgotten sale.
+	search *search
 }
 
 // keepUnrecorded comes before slots are dropped.
@@ -45,7 +47,9 @@ func (d *Deliverer) Kept(sale message.Sale) {
 }
 
 func (d *Deliverer) lookAgain(u *unrecorded) (over bool) {
-	if u.Key.Slot >= d.window.Oldest() || !d.node.FeedConnected() || !d.Due(u.nextLook) {
+	if u.search != nil {
+		return d.account(u)
+	} else if u.Key.Slot >= d.window.Oldest() || !d.node.FeedConnected() || !d.Due(u.nextLook) {
 		return false
 	}
 	most := lastLooks
@@ -53,7 +57,11 @@ func (d *Deliverer) lookAgain(u *unrecorded) (over bool) {
 		most += slowLooks
 	}
 	if u.looks++; u.looks <= most {
-		d.Emit(Examine{Slot: u.Key.Slot, Root: u.Root, Final: true})
+		if u.isForgotten() {
+			d.Emit(Recall{u.Key.Slot})
+		} else {
+			d.Emit(Examine{Slot: u.Key.Slot, Root: u.Root, Final: true})
+		}
 		u.nextLook = d.After(d.SlotDuration << max(u.looks-lastLooks, 0))
 	}
 	return u.looks > most

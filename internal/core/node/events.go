@@ -75,6 +75,8 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 		n.delivery.Examined(e.Examine, e.Verdict)
 	case ReadBack:
 		n.delivery.ReadBack(e.Request, e.Slot, e.BlockHash, e.Builder, e.Nth)
+	case Recalled:
+		n.delivery.Recalled(e.Slot, e.BlockHash)
 	case Kept:
 		n.delivery.Kept(e.Sale)
 	case LookedUp:
@@ -203,6 +205,12 @@ type Liened struct {
 
 // Sighted is one beacon node's answer to a Look.
 type Sighted struct{ Sighting delivery.Sighting }
+
+// Recalled completes a delivery.Recall.
+type Recalled struct {
+	Slot      auction.Slot
+	BlockHash auction.Hash
+}
 
 // Kept gives back what an earlier run's delivery.Keep has stored.
 type Kept struct{ Sale message.Sale }

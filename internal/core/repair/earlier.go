@@ -32,7 +32,15 @@ func (i *Inventory) asAnswer() answer {
 
 // WatchEarlier is for a relay with an archive to call about once a second.
 func (m *Machine) WatchEarlier(now time.Duration, at level.Level) {
-	if m.poll.watching = at < level.Mended && m.votes(); m.poll.watching && now >= m.poll.askedAt+queryInterval {
+	p := &m.poll
+	if p.watching = at < level.Mended && m.votes(); !p.watching {
+		return
+	}
+	disowned := m.disownedUnasked()
+	if 0 < p.disowned && p.disowned < disowned {
+		p.movedAt = m.closed
+	}
+	if p.disowned = disowned; now >= p.askedAt+queryInterval {
 		m.askArchived(now, at)
 	}
 }
@@ -44,7 +52,7 @@ func (p *poll) latest(id roster.RelayID) (a answer, known bool) {
 	return a, known
 }
 
-// disownedUnasked returns the slot before which so many voters of v0.6.0 decline copies that audits take bids for expired.
+// disownedUnasked returns the slot up to which so many voters of v0.6.0 decline copies that audits take bids for expired.
 func (m *Machine) disownedUnasked() auction.Slot {
 	c := census{roster: m.roster, inventories: map[roster.RelayID]*Inventory{}}
 	for _, id := range m.asked {
@@ -55,15 +63,19 @@ func (m *Machine) disownedUnasked() auction.Slot {
 	return c.expiredBelow()
 }
 
-// mayPassOverWaiting reports whether some of those bids may wait for an archive. After such a voter's refill, that takes some slots to show.
+// mayPassOverWaiting reports whether some of those bids may wait for an archive. v0.6.0 declines even the slot at which it waits itself,
+// which shows only in that it gets no further. That takes some slots, so a refill is not trusted until then.
 func (m *Machine) mayPassOverWaiting(now time.Duration) bool {
 	if !m.poll.watching {
 		return false
 	}
 	disowned := m.disownedUnasked()
-	return disowned > 0 && slices.ContainsFunc(m.asked, func(id roster.RelayID) bool {
+	if disowned == 0 {
+		return false
+	}
+	return m.closed > m.poll.movedAt+expirySkew || slices.ContainsFunc(m.asked, func(id roster.RelayID) bool {
 		a, known := m.poll.latest(id)
-		justRefilled := a.unasking && m.closed-min(a.WholeFrom, m.closed) <= expirySkew+1
+		justRefilled := m.closed-min(a.WholeFrom, m.closed) <= expirySkew+1
 		return known && m.isLive(now, id) && (a.Below+expirySkew < disowned || justRefilled)
 	})
 }

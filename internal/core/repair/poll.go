@@ -28,6 +28,8 @@ type poll struct {
 	hasty, begun bool
 	// watching is set while there may be voters of v0.6.0: see earlier.go.
 	watching bool
+	// disowned is how far they were last seen to have got, and movedAt the closed slot when that last rose.
+	disowned, movedAt auction.Slot
 }
 
 type answer struct {
@@ -107,7 +109,7 @@ func (m *Machine) isArchived(before auction.Slot) bool {
 	disowned := m.disownedUnasked()
 	if slices.ContainsFunc(m.asked, func(id roster.RelayID) bool {
 		a, known := p.latest(id)
-		return known && a.Below < min(before, disowned)
+		return known && disowned > 0 && a.Below < min(before, disowned+1)
 	}) {
 		return false // its bids may no longer be on a quorum
 	}

@@ -34,8 +34,9 @@ type disk struct {
 	wholeFrom auction.Slot
 	mark      uint64
 	// proofs outlast even a wipe here, since no stale one may do harm.
-	proofs repairtest.Proofs
-	sales  []keptSale
+	proofs      repairtest.Proofs
+	sales       []keptSale
+	perhapsSold []*bid
 	// saleTime, if set, is how long a sale takes to sync.
 	saleTime time.Duration
 	// listed counts the bids in its inventories.

@@ -143,6 +143,7 @@ func (r *relay) start() {
 		p.vouchesFrom, p.vouchingSince = r.process.vouchesFrom, w.now
 	}
 	r.release.highestRun = max(r.release.highestRun, p.offers.Newest)
+	p.keepForgotten()
 	p.carrier, p.node = newCarrier(p), p.newEpochs()
 	r.process, r.memoryIntact = p, true
 	w.logf("%v starts, with slot %d on disk", r, r.disk.slot)
@@ -272,7 +273,11 @@ func (p *process) perform(effect host.Effect) {
 	case delivery.Examine:
 		p.examine(e)
 	case delivery.Keep:
-		p.keepSale(e.Sale)
+		p.keepSale(e)
+	case delivery.Recall:
+		p.recall(e)
+	case delivery.PerhapsDelivered:
+		p.recordPerhaps(e)
 	case delivery.Pin:
 		p.carrier.Pin(e.Bid.Ref())
 	case delivery.Delivered:

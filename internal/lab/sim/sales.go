@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/records/sales"
@@ -16,9 +17,19 @@ type keptSale struct {
 	syncedAt time.Duration
 }
 
-func (p *process) keepSale(sale message.Sale) {
-	if now := p.world.now; p.disk.soundSince(now) {
+func (p *process) keepSale(e delivery.Keep) {
+	if sale := e.Sale; e.NoLonger {
+		p.disk.sales = slices.DeleteFunc(p.disk.sales, func(s keptSale) bool { return s.Sale == sale })
+	} else if now := p.world.now; p.disk.soundSince(now) {
 		p.disk.sales = append(p.disk.sales[max(len(p.disk.sales)+1-sales.MaxKept, 0):], keptSale{sale, p, now + max(3*ms, p.disk.saleTime)})
+	}
+}
+
+func (p *process) keepForgotten() {
+	if p.checkpoint == nil {
+		for _, sale := range delivery.Forgotten(p.disk.slot) {
+			p.disk.sales = append(p.disk.sales, keptSale{Sale: sale, writer: p})
+		}
 	}
 }
 
@@ -31,4 +42,17 @@ func (p *process) recallSales() {
 			p.stepAfter(0, node.Kept{Sale: s.Sale})
 		}
 	}
+}
+
+func (p *process) recall(e delivery.Recall) {
+	w := p.world
+	if signed := w.ledger.released[turnOf(w.chain.head[e.Slot])]; signed != nil && !p.feed.stalled.active() && p.hasImported(signed) {
+		p.stepAfter(3*ms, node.Recalled{Slot: e.Slot, BlockHash: signed.BlockHash})
+	}
+}
+
+func (p *process) recordPerhaps(e delivery.PerhapsDelivered) {
+	b := p.world.ledger.find(e.Bid)
+	p.world.logf("%v records that %v was perhaps sold", p, b)
+	p.disk.perhapsSold = append(p.disk.perhapsSold, b)
 }

@@ -42,14 +42,34 @@ func TestABlockIsRecordedThoughEveryMachineLosesPowerAsItIsPublished(t *testing.
 }
 
 func TestABlockIsRecordedThoughSlowDisksLosePowerAsItIsPublished(t *testing.T) {
+	tell(t, func(s story) {
+		for _, r := range s.relays {
+			r.disk.saleTime = 500 * ms
+		}
+		require.Error(t, s.publishAsAllLosePower(), "no relay can be sure")
+		require.Len(t, s.perhapsSold(), 1)
+	})
+}
+
+func TestAnOrphanedBlockIsRecordedThoughSlowDisksLosePowerAsItIsPublished(t *testing.T) {
 	var breach error
 	tell(t, func(s story) {
 		for _, r := range s.relays {
 			r.disk.saleTime = 500 * ms
 		}
-		breach = s.publishAsAllLosePower()
+		s.after(4*s.slotDuration, func() { delete(s.chain.head, 1) })
+		if err := s.publishAsAllLosePower(); len(s.perhapsSold()) == 0 {
+			breach = err
+		}
 	})
 	knownbug.Expect(t, "X11", breach)
+}
+
+func (s story) perhapsSold() (all []*bid) {
+	for _, r := range s.relays {
+		all = append(all, r.disk.perhapsSold...)
+	}
+	return slices.Compact(all)
 }
 
 func TestABlockIsRecordedThoughTheNodesLagAfterAPowerLoss(t *testing.T) {

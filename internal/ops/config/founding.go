@@ -70,18 +70,9 @@ func (c Change) SeatedAs(r *Roster, agreed *membership.File) Change {
 	return c
 }
 
-// CheckSurvivors refuses a new network that demotes a voter which may have the last copy of a bid or a record.
+// CheckSurvivors refuses a new network that demotes a voter. Any of the others may have lost its disk, so it may have last copies.
 // A new network waits only for its voters, and takes what they have between them for all that there is.
 func (r *Roster) CheckSurvivors(last []membership.Seat) error {
-	var voted []roster.Member
-	for i, seat := range last {
-		voted = append(voted, roster.Member{ID: roster.RelayID(i), Region: seat.Region, Voter: true})
-	}
-	if before, err := roster.New(voted); err != nil || before.KeepsACopy(func(i roster.RelayID) bool {
-		return slices.ContainsFunc(r.Relays, func(m Member) bool { return m.Voter && last[i].IsOf(m.PeerKey) })
-	}) {
-		return err
-	}
 	for _, m := range r.Relays {
 		if !m.Voter && slices.ContainsFunc(last, func(seat membership.Seat) bool { return seat.IsOf(m.PeerKey) }) {
 			return fmt.Errorf("%s may have the last copies of bids and records: keep it as a voter, with one more if its region needs an odd number, "+

@@ -184,7 +184,7 @@ func TestANewFoundingGivesNoFollowerTheSeatOfAVoterWithTheLastCopies(t *testing.
 	r = reread(t, r)
 	change := Change{Promote: []string{"a-2"}, Demote: []string{"a-1"}}
 	_, err := r.Refounded(change, time.Now())
-	require.NoError(t, err)
+	require.ErrorContains(t, err, "a-1 may have the last copies", "the others may have lost their disks")
 
 	change.Remove, change.Halves = []string{"b-1", "c-1"}, halfOf(t, memberIn("e", 10))
 	_, err = r.Refounded(change, time.Now())

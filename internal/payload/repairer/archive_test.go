@@ -207,31 +207,40 @@ func (r *relay) actAsEarlier() {
 }
 
 func TestRepairIsPendingWhileVotersOfV060DisownABidThatWaits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, b, shelf := (&cluster{t: t, level: level.First}).fill(0), storetest.NewBuilder(1).Block(10), &fullShelf{Shelf: archive.Folder(t.TempDir())}
-		for _, r := range c.relays[:2] {
-			r.actAsEarlier()
-			r.disk.Disown(50)
-		}
-		c.later.Store(5)
-		last := c.relays[2]
-		require.NoError(t, last.disk.Put(b.Bid, b.Payload, noon))
-		last.retain(t, shelf)
-		time.Sleep(20 * time.Second)
-		require.Positive(t, last.Pending())
-		shelf.mended.Store(true)
-		c.settle()
-		time.Sleep(5 * time.Second)
-		require.EqualValues(t, 49, last.disk.KeepsFrom())
+	for _, theyWaitToo := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, b, shelf := (&cluster{t: t, level: level.First}).fill(0), storetest.NewBuilder(1).Block(10), &fullShelf{Shelf: archive.Folder(t.TempDir())}
+			last, disowned := c.relays[2], auction.Slot(10)
+			pass := func(slots int) {
+				for range slots {
+					if c.later.Add(1); !theyWaitToo || shelf.mended.Load() {
+						disowned++
+					}
+					for _, r := range c.relays[:2] {
+						r.disk.Disown(disowned)
+						r.Progress()
+					}
+					time.Sleep(12 * time.Second)
+				}
+			}
+			for _, r := range c.relays[:2] {
+				r.actAsEarlier()
+			}
+			require.NoError(t, last.disk.Put(b.Bid, b.Payload, noon))
+			last.retain(t, shelf)
+			pass(5)
+			require.Positive(t, last.Pending())
+			shelf.mended.Store(true)
+			pass(3)
+			require.Zero(t, last.Pending())
+			require.Equal(t, disowned-1, last.disk.KeepsFrom())
 
-		require.NoError(t, c.relays[0].Doubt())
-		for range 10 {
-			time.Sleep(time.Second)
-			c.relays[0].Progress()
-		}
-		require.Zero(t, c.relays[0].Pending())
-		require.Positive(t, last.Pending(), "it is too soon to tell what that refill left out")
-	})
+			require.NoError(t, c.relays[0].Doubt())
+			pass(2)
+			require.Zero(t, c.relays[0].Pending())
+			require.Positive(t, last.Pending(), "it is too soon to tell what that refill left out")
+		})
+	}
 }
 
 func TestAVoterNotesALapseOnlyOfBidsThatItCouldNotPassOn(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"strconv"
 	"strings"
 
@@ -176,6 +177,33 @@ func (f files) deleteBefore(slot auction.Slot) error {
 		}
 		return f.eachBefore(folder, slot, func(pack string, _ auction.Slot) error { return f.Remove(pack) })
 	})
+}
+
+// hasSealed looks for a pack that v0.6.0 may have sealed. It goes through every folder.
+func (f files) hasSealed(id uint64, size uint32) (found bool) {
+	_ = f.eachBefore(f.sealedDir(), math.MaxUint64, func(folder string, _ auction.Slot) error { // or it counts as lost
+		return f.eachBefore(folder, math.MaxUint64, func(path string, slot auction.Slot) error {
+			found = found || path == f.sealedPath(slot, id) && f.reading(slot, id, func(pack reader) error { return pack.reaches(size) }) == nil
+			return nil
+		})
+	})
+	return found
+}
+
+// makeRoom is deleteBefore for a closed store, whose open packs cannot be sealed until it has room.
+func (f files) makeRoom(before auction.Slot) error {
+	names, err := f.List(f.openDir())
+	for _, name := range names {
+		var id uint64
+		var first *entry
+		if _, notOurs := fmt.Sscanf(name, openName, &id); notOurs == nil {
+			_ = f.reading(0, id, func(pack reader) (err error) { first, _, err = readRecord(pack, id, 0); return err }) // or it stays
+		}
+		if first != nil && first.Bid.Key.Slot < before {
+			err = errors.Join(err, f.Remove(f.openPath(id)))
+		}
+	}
+	return errors.Join(err, f.deleteBefore(before))
 }
 
 // eachBefore visits the folders or packs in dir whose names start with an earlier slot.

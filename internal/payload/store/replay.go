@@ -55,7 +55,7 @@ func (s *Store) checkEnds(db *pebble.DB, replayed []*pack) error {
 		found[p.id] = p.size
 	}
 	for id, end := range synced {
-		if found[id] < end {
+		if size, open := found[id]; size < end && (open || !s.files.hasSealed(id, end)) {
 			err = errors.Join(err, s.noteLoss(fmt.Sprintf(openName, id)))
 		}
 	}

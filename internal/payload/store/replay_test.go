@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -96,4 +97,38 @@ func TestALossFromTheIndexsLogIsNoticedOnceItsPacksAreSealed(t *testing.T) {
 		_, _, damaged := s.TakeDamage()
 		require.True(t, damaged)
 	})
+}
+
+func TestAStartWithNoRoomDeletesOldPacksThatWereStillOpen(t *testing.T) {
+	disk, builder := vfs.NewMem(), storetest.NewBuilder(1)
+	s, kept := storetest.Open(t, store.Options{FS: disk}), builder.Block(8)
+	put(t, s, kept)
+	room := packBytes(t, disk)
+	put(t, s, builder.Block(7))
+	require.NoError(t, s.Close())
+	_, err := store.Open(storetest.Dir, store.Options{FS: disk, KeepFrom: 8, Fault: func() error { return syscall.ENOSPC }})
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.Equal(t, room, packBytes(t, disk))
+	requireHeld(t, storetest.Open(t, store.Options{FS: disk, KeepFrom: 8}), kept)
+}
+
+func TestARunOfV060IsNotTakenForALoss(t *testing.T) {
+	for _, killed := range []bool{false, true} {
+		disk := vfs.NewCrashableMem()
+		s := storetest.Open(t, store.Options{FS: disk})
+		if put(t, s, storetest.NewBuilder(1).Block(7)); !killed {
+			require.NoError(t, s.Close())
+		}
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
+		ends, err := disk.Open(storetest.Dir + "/ends")
+		require.NoError(t, err)
+		left, err := io.ReadAll(ends)
+		require.NoError(t, errors.Join(err, ends.Close()))
+		if s = storetest.Open(t, store.Options{FS: disk}); !killed {
+			require.NoError(t, s.DeleteBefore(8))
+		}
+		require.NoError(t, s.Close())
+		harmFiles(t, disk, "/ends", func([]byte) []byte { return left })
+		require.Zero(t, storetest.Open(t, store.Options{FS: disk}).WholeFrom())
+	}
 }

@@ -136,7 +136,7 @@ func (s *Store) prepare(options Options) error {
 	if _, err := s.files.Stat(s.files.indexDir()); err == nil {
 		lock, err := kv.Lock(s.files.FS, s.files.indexDir())
 		if errors.Is(err, syscall.ENOSPC) && options.KeepFrom > 0 {
-			_ = s.files.deleteBefore(options.KeepFrom) // even the lock's file needs room
+			_ = s.files.makeRoom(options.KeepFrom) // even the lock's file needs room
 			lock, err = kv.Lock(s.files.FS, s.files.indexDir())
 		}
 		if err != nil {
@@ -155,7 +155,7 @@ func (s *Store) prepare(options Options) error {
 	}
 	if options.KeepFrom > 0 {
 		_ = s.SetWholeFrom(refilling) // Abandon tries both again, and reports what is left
-		_ = s.files.deleteBefore(options.KeepFrom)
+		_ = s.files.makeRoom(options.KeepFrom)
 	}
 	return s.files.layOut(options.Network, names)
 }
@@ -180,14 +180,27 @@ func (s *Store) open(options Options) (err error) {
 
 // checkpointLoop ignores failures, since the index logs them and heals.
 func (s *Store) checkpointLoop(ctx context.Context) {
-	for open := true; open; _ = s.checkpoint() {
+	for {
 		select {
 		case <-ctx.Done():
-			open = false
+			_ = s.lastCheckpoint()
+			return
 		case <-s.written:
-			open = wait.For(ctx, checkpointDelay)
+			if wait.For(ctx, checkpointDelay) {
+				_ = s.checkpoint()
+			}
 		}
 	}
+}
+
+// lastCheckpoint leaves no ends, since v0.6.0 may run next, and would not keep them true.
+func (s *Store) lastCheckpoint() error {
+	s.writer <- struct{}{}
+	defer func() { <-s.writer }()
+	if err := s.checkpoint(); err != nil {
+		return err
+	}
+	return s.index.Write(func(*pebble.DB) error { return s.ends.save(func(of map[uint64]uint32) { clear(of) }) })
 }
 
 // Close waits for the write in progress and releases the files.

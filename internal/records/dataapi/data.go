@@ -63,6 +63,7 @@ type deliveredRow struct {
 	BlockNumber  uint64       `json:"block_number,string"`
 	NumTx        uint64       `json:"num_tx,string"`
 	Inferred     bool         `json:"value_inferred,omitempty"`
+	Supposed     bool         `json:"sale_inferred,omitempty"`
 	// LikelyValue stands in for Value if nobody can know at which the block was signed.
 	LikelyValue string `json:"likely_value,omitempty"`
 }
@@ -80,6 +81,7 @@ func asDelivered(row ledger.Row) deliveredRow {
 		Slot: row.Key.Slot, Parent: row.Key.Parent.String(), BlockHash: row.Rank.BlockHash.String(),
 		Builder: row.Rank.Builder.String(), Proposer: row.Proposer.String(), FeeRecipient: row.FeeRecipient.String(),
 		GasLimit: row.GasLimit, GasUsed: row.GasUsed, Value: row.Rank.Value.String(), BlockNumber: row.BlockNumber, NumTx: row.NumTx,
+		Supposed: row.IsSupposed(),
 	}
 	if row.IsInferred() {
 		shown.Value, shown.Inferred, shown.LikelyValue = "", true, shown.Value

@@ -50,7 +50,7 @@ type version struct {
 // Voted is who voted in the last roster that a folder saw take over.
 type Voted struct {
 	Network string
-	Seats   []membership.Seat
+	Seats   []membership.Seat `json:"Keys"`
 }
 
 func versionOf(records []membership.Record) (rosters []byte, v version, err error) {

@@ -47,6 +47,11 @@ func (l *Ledger) EstimateTrace(bid *auction.Bid, inferred bool) error {
 	return l.save(context.Background(), &row)
 }
 
+// Suppose is Deliver for a public block that another relay may have sold. Any other row replaces it. It needs level 7.
+func (l *Ledger) Suppose(bid *auction.Bid) error {
+	return l.record(context.Background(), bid, supposedMark)
+}
+
 func (l *Ledger) record(ctx context.Context, bid *auction.Bid, mark int64) error {
 	row, err := rowOf(bid)
 	if err != nil {
@@ -64,7 +69,7 @@ func (l *Ledger) DeliveredID(slot auction.Slot, blockHash auction.Hash, valid ..
 		return auction.Hash{}, err
 	}
 	row, err := decodeRow(record)
-	if row.isNotice() {
+	if row.isNotice() || row.IsSupposed() {
 		return auction.Hash{}, err
 	}
 	for _, bid := range valid {
@@ -78,7 +83,7 @@ func (l *Ledger) DeliveredID(slot auction.Slot, blockHash auction.Hash, valid ..
 // DeliveredIn returns the block that this relay knows to have been delivered in a slot, if there is one.
 func (l *Ledger) DeliveredIn(slot auction.Slot) (row Row, found bool) {
 	rows, _ := l.table.find(Query{Kind: Delivered, Oldest: slot, Newest: slot, Limit: 1})
-	if len(rows) == 0 {
+	if len(rows) == 0 || rows[0].IsSupposed() {
 		return Row{}, false
 	}
 	return rows[0], true
@@ -95,7 +100,8 @@ func deliveredKey(record []byte) ([]byte, bool) {
 
 // A delivered block's row has one of these in place of a time.
 const (
-	noticeMark = iota - 2
+	supposedMark = iota - 3
+	noticeMark
 	// estimateMark is on the best bid that is known to be valid, when a better one may have been served.
 	estimateMark
 	// reportMark is on the only value at which the block can have been signed.
@@ -106,10 +112,15 @@ const (
 	valueMark
 )
 
-var leastSureFirst = []int64{noticeMark, estimateMark, inferenceMark, valueMark, reportMark}
+var leastSureFirst = []int64{supposedMark, noticeMark, estimateMark, inferenceMark, valueMark, reportMark}
 
 // IsInferred reports whether a delivered block may have been signed at another of the values at which it was bid.
-func (r *Row) IsInferred() bool { return r.ReceivedMs == estimateMark || r.ReceivedMs == inferenceMark }
+func (r *Row) IsInferred() bool {
+	return r.IsSupposed() || r.ReceivedMs == estimateMark || r.ReceivedMs == inferenceMark
+}
+
+// IsSupposed reports whether nobody knows that this network sold a public block.
+func (r *Row) IsSupposed() bool { return r.ReceivedMs == supposedMark }
 
 // compareTruth puts the truer of two rows of one block first: the surer, and then the higher estimate or else the lower.
 func compareTruth(a, b *Row) int {

@@ -23,11 +23,11 @@ func (l *Ledger) lapseAsTenure() []tenure {
 	return []tenure{{First: below, End: below}}
 }
 
-func (e expiry) lapsed() auction.Slot {
+func (e expiry) lapsed() (below auction.Slot, told bool) {
 	if last := len(e.Tenures) - 1; last >= 0 && len(e.Tenures[last].Voters) == 0 {
-		return e.Tenures[last].End
+		return e.Tenures[last].End, true
 	}
-	return 0
+	return 0, false
 }
 
 // HasLapsed asks the voters whether a slot's bids may have expired. It fails if some must answer, and do not.
@@ -63,7 +63,8 @@ func (l *Ledger) noteLapsed(members *roster.Roster, said map[roster.RelayID]hold
 	var below auction.Slot
 	for _, h := range said {
 		keeps := func(id roster.RelayID) bool { return said[id].Expiry.Below < h.Expiry.Below }
-		if below = max(below, h.Expiry.lapsed()); !members.IsQuorum(keeps) {
+		theirs, _ := h.Expiry.lapsed()
+		if below = max(below, theirs); !members.IsQuorum(keeps) {
 			below = max(below, h.Expiry.Below)
 		}
 	}

@@ -52,7 +52,7 @@ func (l *Ledger) raiseEstimates(ctx context.Context) {
 			recorded[slot] = rows
 		}
 		at := slices.IndexFunc(rows, func(row Row) bool { return row.Rank.BlockHash == own.Rank.BlockHash })
-		if at < 0 {
+		if at < 0 || rows[at].IsSupposed() {
 			continue
 		}
 		if own.ReceivedMs = estimateMark; rows[at].ReceivedMs == valueMark && own.Rank.Value == rows[at].Rank.Value {

@@ -33,13 +33,19 @@ func (f Folder) Keep(sale message.Sale) error {
 	if err := errors.Join(err, kv.MakeDir(vfs.Default, dir)); err != nil {
 		return err
 	}
-	name := fmt.Sprintf("%020d-%s", sale.Key.Slot, sale.Root)
-	err = errors.Join(renameio.WriteFile(filepath.Join(dir, name), text, 0o600, renameio.WithTempDir(dir)), kv.SyncDir(vfs.Default, dir))
+	err = errors.Join(renameio.WriteFile(f.pathOf(sale), text, 0o600, renameio.WithTempDir(dir)), kv.SyncDir(vfs.Default, dir))
 	files, _ := os.ReadDir(dir) // or the next sale clears them
 	for _, file := range files[:max(len(files)-MaxKept, 0)] {
 		err = errors.Join(err, os.Remove(filepath.Join(dir, file.Name())))
 	}
 	return err
+}
+
+// Drop deletes a sale. A loss of power may bring it back.
+func (f Folder) Drop(sale message.Sale) { _ = os.Remove(f.pathOf(sale)) }
+
+func (f Folder) pathOf(sale message.Sale) string {
+	return filepath.Join(string(f), fmt.Sprintf("%020d-%s", sale.Key.Slot, sale.Root))
 }
 
 // All passes over a file that is damaged, since each sale is with a quorum.

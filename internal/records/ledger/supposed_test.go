@@ -1,0 +1,25 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestASupposedSaleIsListedAsSuchUntilAnyRelayKnowsBetter(t *testing.T) {
+	n := newNetwork(t)
+	bid, r := n.bid(950, 0, 10, 0, 1), n.relays[0]
+	r.Served(bid)
+	for _, known := range []bool{false, true} {
+		require.NoError(t, r.Suppose(bid))
+		r.raiseEstimates(t.Context())
+		rows, err := n.relays[1].Find(t.Context(), All(Delivered))
+		require.NoError(t, err)
+		require.Len(t, rows, 1)
+		require.Equal(t, !known, rows[0].IsSupposed())
+		id, err := r.DeliveredID(950, bid.Rank.BlockHash)
+		require.NoError(t, err)
+		require.Equal(t, known, id == bid.ID)
+		require.NoError(t, r.Infer(bid))
+	}
+}
