@@ -22,3 +22,4 @@ To expire nothing at level 6 was not chosen, since a network may be held there f
 At level 6 each voter polls once a second. While most regions are on v0.6.0, one of its voters with a longer `retention` looks like one that waits. `REPAIR` then stays above 0, and upgraded voters keep their bids as long.
 
 With two of three voters on v0.6.0 and the archive down, wipes in turn lost 18 of 24 bids on running relays before this, and none after.
+A tester then lost 4 of 6: v0.6.0 also declines the slot at which it waits itself, and the first rule took that for skew. `REPAIR` now also counts such voters getting no further for two slots.

@@ -21,3 +21,6 @@ Each sync of the index is now tallied, as the tables' are.
 
 **Cost.** `BenchmarkPut` took 1.82, 1.68 and 1.58 ms, alternating with 1.44, 1.24 and 1.07 ms before, on three cores of a busy machine.
 A loss of power between the two syncs can make a voter doubt itself for nothing. It then sells as before, and vouches for no list until repair has checked it.
+
+**A regression.** A tester found that a run of v0.6.0 left the ends stale, so a sound folder doubted itself. A clean stop now clears them, and a start also looks among the sealed packs (`TestARunOfV060IsNotTakenForALoss`).
+The doubt remains if the relay was killed, and v0.6.0 has deleted those packs since.

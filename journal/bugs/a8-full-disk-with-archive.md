@@ -13,3 +13,5 @@ The bookmark would not do: it is in the index, and repair may have added bids be
 
 **A second cause.** A tester, a model, found that the relay still never started if its oldest bids had yet to be archived, since a closed store could not upload. It now makes those volumes from the packs' own records.
 `TestAClosedStoreArchivesWhatItMustDelete` shows it. The packs of the last eight slots are still open, and a start frees none of those.
+
+Such a start deleted only sealed packs, so a disk whose old bids were all in open ones stayed full. It now deletes those too (`TestAStartWithNoRoomDeletesOldPacksThatWereStillOpen`).

@@ -13,9 +13,15 @@ Claims were only in memory, so the row was still lost if every machine lost powe
 It looks for those over a thousand slots, since a tester found that three looks ended before the nodes had caught up.
 Nothing waits for that write, which has the time that the vote takes to return and the node to broadcast.
 
-**Tests.** `TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver` and `TestABlockIsRecordedThoughEveryMachineLosesPowerAsItIsPublished`. Running relays showed the second, on disks whose power was cut.
+The power can still fail first. A voter that starts without its memory now keeps its last three slots in that folder, and asks the chain for their blocks (`core/delivery/forgotten.go`).
+If one is a stored bid's, has no row, and no quorum has run since its slot, it gets a row with `sale_inferred`. Any other row replaces that.
 
-**Cost and what is left.** One small synced file in each slot. If every machine loses power before any voter's write has ended, there is no row.
+To hold each vote until its sale is synced was not built. Disks that stall after a header is signed would then cost the proposer its block, which is worse than a missing row.
+
+**Tests.** `TestABlockIsRecordedThoughSlowDisksLosePowerAsItIsPublished`, `TestAPublicBlockIsPerhapsDeliveredOnlyIfNobodyKnows`, `TestASupposedSaleIsListedAsSuchUntilAnyRelayKnowsBetter`,
+`TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver` and `TestABlockIsRecordedThoughEveryMachineLosesPowerAsItIsPublished`. Running relays showed the second, on disks whose power was cut.
+
+**Cost and what is left.** One small synced file in each slot. Three more at a start after a reboot. Such a block that is also orphaned has no row, as nothing then remembers it.
 
 **A changed test.** The new looks shift the random run of `TestStateStaysFlatOverManySlots`. Its last block then had only staged copies, and the 10 s search for its bid was still under way at the measurement: 1,540 elements against 1,293, and 1,342 and 1,339 later on.
 The test now waits up to ten more slots for such tasks to end. Its seed and bound are unchanged.

@@ -22,4 +22,5 @@ A tester found that it counted on a dead voter's disk (`TestMendingDoesNotCountO
 **Cost.** A mended voter has all of those slots' rows: 1.5 times its share among three voters, and three times among 35. It stops with 5% of its disk free.
 It fetches 500 rows for each round trip, so a busy year takes days. Nothing scrubs the archive, and an unseated relay's own archive is out of reach.
 
-Beside voters of v0.6.0, which mend nothing, a tester once still saw traces end with `REPAIR` at 0.
+Voters of v0.6.0 mend nothing, and wipes of two in turn still ended traces with `REPAIR` at 0. An upgraded voter now counts a frail list that one of them lacks, until that one is upgraded (`TestRepairIsPendingWhileAVoterOfV060LacksAFrailList`).
+It looks once a slot, so two wipes within a slot can pass it by.

@@ -5,10 +5,12 @@
 **Cause.** A founding roster has no past, so nobody asks its followers. One that holds bids passes them on in its own audit, and until then the voters deny them.
 `roster refound` made such a roster if a survivor was demoted to keep its region's voters odd, or if seats had moved and `--voting` was left out.
 
-**Fix.** It demotes no survivor that may have a last copy, and goes by the seats in the relay's own folder unless it is given `--voting`. That also covers the tables.
+**Fix.** It demotes nobody who voted last, and goes by the seats in the relay's own folder unless it is given `--voting`. That also covers the tables.
 
 A roster that is edited by hand passed that by. On running relays, 6 acknowledged bids then got `200 []` and `unknown_bid`. So each folder now keeps the last voters in `voter.json`, which outlasts `rosters.json`.
 A voter makes the same check as it starts on another network's first roster, and exits. A founding needs every voter, so the rest answer 503.
+
+Both checks first allowed a demotion if enough others kept their seats. A tester wiped one of those, and 12 bids were denied.
 
 Waiting for every follower was not chosen, since one that never starts would stop a new network's data API. Naming the demoted in the file would guard no more rosters than this does.
 

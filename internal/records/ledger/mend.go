@@ -117,12 +117,12 @@ func (l *Ledger) findFrail(ctx context.Context, past tenure, own tenures) (frail
 		return nil, err
 	}
 	for _, part := range heard.split(past) {
-		claims := heard.claims(part.First, past.Voters)
-		if part.First < earnable && !claims(l.config.Self) && heard.isFrail(part.First) {
+		switch claims := heard.claims(part.First, past.Voters); {
+		case part.First < earnable && !claims(l.config.Self) && heard.isFrail(part.First):
 			frail = joined(frail, part)
-		} else if slices.ContainsFunc(unmending, func(id roster.RelayID) bool { return !claims(id) }) && heard.isFrail(part.First) {
+		case slices.ContainsFunc(unmending, func(id roster.RelayID) bool { return !claims(id) }) && heard.isFrail(part.First):
 			err = errUnmending
-		} else if errors.Is(heard.without(l.config.Group.Gone()).judge(part.First, heard.rosters()), errIncomplete) {
+		case errors.Is(heard.without(l.config.Group.Gone()).judge(part.First, heard.rosters()), errIncomplete):
 			err = cmp.Or(err, errUnrepaired)
 		}
 	}
