@@ -22,7 +22,6 @@ func (r *Relay) openTreasury() (err error) {
 	r.treasury = &onchain.Treasury{
 		Accounts: onchain.NewAccounts(r.onChain, r.beacon, r.stakeBook, self, r.calls, r.log), Simulated: r.simulator != nil, PaymentCap: r.preferences.PaymentCap,
 	}
-	r.treasury.OnSale = r.Serves
 	return err
 }
 

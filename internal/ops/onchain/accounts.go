@@ -49,9 +49,6 @@ type Books interface {
 
 // Accounts has the builder's account on the branch of each open auction. It is safe for concurrent use.
 type Accounts struct {
-	// OnSale, if set, reports whether proposers are served an auction just now.
-	OnSale func(auction.Key) bool
-
 	id    *Identity
 	chain Chain
 	books Books
@@ -223,17 +220,12 @@ func (a *Accounts) await(key auction.Key, patience time.Duration) *stake.Account
 	return au.account
 }
 
-// newest returns the account of the latest auction that has one, or nil. Of a slot's several it prefers the one on sale.
+// newest returns the account of the latest auction that has one, or nil.
 func (a *Accounts) newest() *stake.Account {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	if a.latest == nil {
 		return nil
-	}
-	for _, au := range a.audits {
-		if au.key.Slot == a.latest.key.Slot && au.account != nil && a.OnSale != nil && a.OnSale(au.key) && !a.OnSale(a.latest.key) {
-			return au.account
-		}
 	}
 	return a.latest.account
 }

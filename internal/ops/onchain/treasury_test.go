@@ -167,16 +167,3 @@ func TestTheStakeOnOfferIsThatOfABranchThatCameBack(t *testing.T) {
 		require.Equal(t, c.want, r.Terms(first.Slot, first.Proposer).MaxStakeBid)
 	}
 }
-
-func TestBuildersAreToldTheStakeOfTheBranchOnSale(t *testing.T) {
-	r := startRelays(t, missedOnce, nil, nil)[0]
-	indebted := r.on(1)
-	require.NoError(t, r.admit(indebted, 1))
-	rival := *indebted
-	rival.ParentHash, rival.ParentRoot = named(0), named(0)
-	r.Open(rival.Opening())
-	require.NoError(t, r.admit(&rival, 80))
-
-	r.OnSale = func(key auction.Key) bool { return key == indebted.Opening().Key }
-	require.Equal(t, eth.Gwei(70), r.Terms(indebted.Slot, auction.PublicKey{}).MaxStakeBid)
-}
