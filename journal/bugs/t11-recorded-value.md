@@ -115,6 +115,9 @@ So that this is rare, a value is now sure whenever no other can have been served
 - A recording that is in doubt waits its full second for every relay.
 - From level 7 an estimate whose value is sure, as a Gloas block's usually is, has a mark of its own. At level 6 it has no `value`.
 
+Seed 1003100000732 then showed an older way to be sure and wrong. Every voter was wiped after the sale, and all replied knowing only the lower value. A reply now counts only if its relay can have lost nothing (`TestNoValueIsSureIfEveryRelayMayHaveLostAnother`).
+A reboot looks the same, so before Gloas a row that is first made after most voters have rebooted has no value. Of 302 blocks that were bid once in 500 seeds with faults, 15 have none, where 10 had.
+
 The simulator now checks estimates too: no row that states a value may have another than was signed, under any fault.
 `TestTheRecordOfABlockBidSeveralTimesIsTheOneSigned` shows both sides on running relays, and `TestTheValueIsStatedIfNoOtherWasServed` the sure one. `TestNoValueIsStatedIfADeadRelayMayHaveServedAnUnmarkedOne` replaces the expected failure.
 

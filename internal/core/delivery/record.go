@@ -150,10 +150,11 @@ func (d *Deliverer) infers(r *recording, chosen *auction.Bid) bool {
 	if slices.ContainsFunc(s.bids, rival) {
 		return true
 	}
-	if r.worth != (auction.Span{}) && r.worth.Has(chosen.Rank.Value) || d.everyRelay(s.replied) {
+	if r.worth != (auction.Span{}) && r.worth.Has(chosen.Rank.Value) {
 		return false
 	}
-	return !d.Roster.IsQuorum(s.intact) || slices.ContainsFunc(s.copies, func(held replica) bool { return rival(held.bid) })
+	// Even if all reply, wiped disks may have held the only copies of another value.
+	return !d.Roster.IsQuorum(s.intact) || !d.everyRelay(s.replied) && slices.ContainsFunc(s.copies, func(held replica) bool { return rival(held.bid) })
 }
 
 func (s *search) wasServed(bid *auction.Bid) bool {

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -23,4 +24,18 @@ func TestAGloasBlockIsRecordedAtTheValueThatItStates(t *testing.T) {
 		b.runFor(2 * time.Second)
 		require.Equal(t, []Delivered{{Bid: bidOf(want), Inferred: stated == 3}}, emitted[Delivered](b))
 	}
+}
+
+func TestNoValueIsSureIfEveryRelayMayHaveLostAnother(t *testing.T) {
+	b, signed := newBench(), SignedBlock{Key: key, Root: auction.Hash{9}}
+	b.step(func() { b.Deliver(1, signed, false, 0) })
+	wiped := &message.Located{Locate: *sent[*message.Locate](b)[0], OnDisk: []auction.Bid{*bidOf(1)}}
+	for _, id := range slices.Concat(b.Roster.AllVoters(), b.followers()) {
+		b.step(func() { b.Receive(host.Direct(id), wiped) })
+	}
+	b.grant(signed)
+	b.step(func() { b.ReceivePayload(host.Direct(0), &message.Fetched{}, bidOf(1)) })
+	b.step(func() { b.Published(emitted[Publish](b)[0], auction.Broadcast, "") })
+	b.runFor(2 * recordPatience)
+	require.Equal(t, []Delivered{{Bid: bidOf(1), Inferred: true}}, emitted[Delivered](b))
 }
