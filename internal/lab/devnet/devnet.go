@@ -221,7 +221,7 @@ func (d *Devnet) Start() error {
 	}
 	ctx, cancel := context.WithTimeout(d.alive, d.startupTime()+readyLimit)
 	defer cancel()
-	if err := d.relays.awaitReady(ctx); err != nil {
+	if err := d.awaitRelays(ctx); err != nil {
 		return d.explain(fmt.Errorf("the network did not become ready: %w", err))
 	}
 	d.recordRun(began)

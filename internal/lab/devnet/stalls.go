@@ -56,3 +56,19 @@ func (d *Devnet) dumpGoroutines() {
 		fmt.Fprintf(d.Out, "Its goroutines are in %s.\n", file.Name())
 	}
 }
+
+// awaitRelays names any relay that holds the load up. The scripted chain does not wait, so that would pass for a stall of the load.
+func (d *Devnet) awaitRelays(ctx context.Context) error {
+	opens := d.network.SlotStart(d.firstScripted() - 1)
+	for _, r := range d.relays {
+		asked := time.Now()
+		if err := r.admin.awaitReady(ctx); err != nil {
+			return err
+		}
+		if late := time.Since(opens); d.Plan != nil && min(late, time.Since(asked)) > stallLimit {
+			fmt.Fprintf(d.Out, "%s was ready only %v after the first auction opened, and no client starts before it. Its log is %s.\n",
+				r.Name, late.Round(100*time.Millisecond), r.process.logPath())
+		}
+	}
+	return nil
+}
