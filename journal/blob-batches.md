@@ -59,3 +59,7 @@ A machine without AVX-512 IFMA tests none of the wide arithmetic. Run the tests 
 ## Blobs sent ahead (R6)
 
 A region took at most 40 blobs ahead at once, whatever the chain allowed, and dropped one that waited 400 ms for a core. The limit is now two full blocks, and a voter has a batch for each core in hand.
+
+## Against go-eth-kzg
+
+Five running relays were sent 14 Fulu blobs that go-eth-kzg had proved: zeros, a constant, three of noise, and nine that were then spoilt in their data, commitment or proofs. Each verdict was the library's.

@@ -4,7 +4,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 
 ## Seen on running relays
 
-- `TestFaults` failed once with no violation, as P5 had no evidence (seed 980682786, on overloaded cores). Good runs of that scenario judge only one to four rounds of `settled_agreement`, so a slow one may judge none.
 - Two Gloas bids at a healthy relay had no answer for 8 s, on overloaded cores. A bid now [has a deadline](bugs/h2-unanswered-bids.md).
 - After a pause of 9 s, a relay said `abandoned_parent` for a slot with no reorg, past its deadline. It [did not recur](bugs/x7-ancestor-called-abandoned.md) in 38 more.
 - Healthy relays refused some dated headers as unproved while another relay exited or flapped, on overloaded cores.
@@ -13,7 +12,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 ## Read in the code
 
 - Relays rely on three calls that the Beacon API has deprecated: the `head` event, v1 of `node/version`, and `GET blinded_blocks`. Lighthouse 9 sends `head` only as it imports a block.
-- A pause makes the cores count as full for 3 s, which may delay a large bid's retry by 2 s.
 
 ## Explained
 

@@ -84,3 +84,15 @@ The idle network took half of both cores there, and a burst all of them.
 The first ten slots are unchanged. The test judges them again without the eleventh's requests, so that those cannot dilute the 1% that may be slow.
 
 `SCHED_BATCH` for the relays gained nothing in one run. The lower priority alone, and with no pushes, still failed: 11 and 7 of about 405 headers were slow, where 5 may be.
+
+**What is left.** With all four changes, four of seven runs passed, at load averages of 35 to 50. The other three had 8, 8 and 26 of about 470 headers refused or slow. Each had a settled round, and every restarted relay served in time.
+The same work took from 50 to 62 s of user CPU as the host's speed varied. A burst takes over four fifths of both cores there, and its profile is flat.
+
+## Two failures under the race detector
+
+Both ran beside the largest block's test, which now runs alone. Neither was repeated, so the cause rests on the times in that run's log.
+
+| Test | When it failed | What the largest block's test was doing |
+|---|---|---|
+| `TestRosterChangesUnderLoadMissNoSlot` | In slots 21 and 22, after 20 good ones | Its mock nodes began on that block's 72 blobs in those seconds, each blob on a goroutine of its own, and took 16 s |
+| `TestBadBidsNeverEnterOrSuppress` | Its 14 requests outlasted the slot | Building and sending 20 MB bids in the same process, which timed out too |

@@ -4,7 +4,7 @@ None of these has a test yet. Most were on cores that other work had filled, whi
 
 | Where | What |
 |---|---|
-| `kestrel`, seed 817425868, **on a quiet machine** | The load fell 11 s behind, voters used twice their usual CPU, and neither slot was sold. The same seed later passed. The load never waits for a relay, so the devnet's own process, which also carries the links, probably stalled. Stopping that for 11 s, with 15 relays, made the load 9 s late and lost that slot, and the next was sold. Why it would have stalled is not known. The devnet now reports a stall of its own of over 2 s, with its CPU time, collections and goroutines |
+| `kestrel`, seed 817425868, **on a quiet machine** | The load fell 11 s behind, voters used twice their usual CPU, and neither slot was sold. The same seed later passed. A relay that is slow to start [gives most of those signs](bugs/h1-load-falls-behind.md), and the devnet now names one |
 | Five relays under random faults | In 6 of 21 runs a delivery took 1.0 to 3.7 s, just after a relay had started ([selling](selling.md#late-deliveries)). That did not recur with cores to spare |
 | `chaos`, seed 7103, two runs on three cores | One delivery took 1,031 ms |
 | `chaos` on lopsided links, seed 3123863851, beside other networks and a compiler on four cores | One envelope left 1.1 s after its block was signed. The same seed passed on two cores of its own |

@@ -11,3 +11,4 @@
 **Fix.** A relay does not start with a limit under 256, and says how to raise it. `TestTooLowALimitOnOpenFilesIsNamed` has the check.
 
 The same network kept every promise through kills and pauses with a shared memory of 12 KB, which is three pages for five voters' checkpoints.
+So did five relays with 256 open files and no room at all in shared memory. A kill of all five cost them the open auction.

@@ -83,3 +83,12 @@ It is now behind as soon as more listed builders' bids have new blobs in hand th
 **Cost.** A relay with few cores more often sends a bid on only once it has all of it.
 
 **Still open.** Checks that are in hand are never put off: `TestTheBestBidsBlobsOvertakeThoseInHand`.
+
+## With turns
+
+[Regions now take turns](s10-collapse.md#regions-take-turns) while the network is short of CPU. These are single runs of two slots of `private-blobs`, with five relays on two cores. Both were void, as the load ran 8 and 3 s late.
+
+| Relays | Slots sold | Headers refused | Refused or over 200 ms | Final winners served everywhere |
+|---|---|---|---|---|
+| 7f0bca1f | 1 | 18 of 56 | 34 | Neither |
+| With turns | 2 | 3 of 103 | 46 | After 0.9 and 1.2 s |

@@ -30,3 +30,15 @@ The proposer's answer waits for the node's, so most of the rest is the mock chec
 ## Still open
 
 `TestAPayloadArrivesInASecondThoughEveryRelayWaitsForItsCores` is expected to fail. Holding back grants during a delivery [gained nothing](s10-collapse.md#later-attempts).
+
+In that test a relay runs for 10 ms in each 310. The request, the claim, its votes and the node's answer each wait for such a turn, so no order of a relay's own work can keep the second.
+Only the kernel can. Five relays shared two cores with 200 busy loops, once each:
+
+| The loops' priority | Slots sold | Slowest delivery | Headers refused |
+|---|---|---|---|
+| The same as the relays' | 1 of 4 | 1,118 ms | 40 of 71 |
+| Nice 19 | 4 of 4 | 595 ms | 0 of 129 |
+
+So the systemd unit now has `CPUWeight=1000`, which is ten times another service's. The unit itself was not run. It does nothing against other virtual machines.
+
+**Cost.** A relay that is flooded can take nine tenths of the cores from a beacon node on its machine.
