@@ -12,3 +12,6 @@ Agreement on a date holds whatever they echo, so that needs no level.
 **Tests.** `TestABidInDoubtIsPassedOverAndThenStandsAgain`, `TestAFirmBidThatFallsInDoubtDuringItsSimulationIsRefused` and `TestARelayOnABranchOfItsOwnPassesNothingOver`. Mutants restore the old rules.
 
 **Changed check.** `P7-stands` does not demand a bid that no running relay may sell.
+
+**The checker.** Seed 1753200000177 failed `P7-stands` at 31b2afe1. A builder's block was invalid, and its bid in the next slot was passed over, as P7 says. The check allowed that only where a story had said so.
+It now also allows it after such a block, which it knows of without asking a relay.

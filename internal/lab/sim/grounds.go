@@ -27,7 +27,11 @@ func (p *process) grounds(offered auction.Bid) delivery.Grounds {
 	return g
 }
 
-// nobodyMaySell reports whether a story has put a bid in doubt, and every relay would refuse its header.
+// nobodyMaySell reports whether a story, or its builder's invalid block in the slot before, has put a bid in doubt, and every relay would refuse its header.
 func (w *world) nobodyMaySell(b *bid) bool {
-	return b.doubted && len(w.list(func(r *relay) bool { return r.up() && r.process.grounds(b.Bid).WhyNotSell(&b.Bid) == nil })) == 0
+	doubted := b.doubted
+	for _, signed := range w.ledger.blocks {
+		doubted = doubted || signed.invalid && signed.Slot+1 == b.Key.Slot && signed.bid.Rank.Builder == b.Rank.Builder
+	}
+	return doubted && len(w.list(func(r *relay) bool { return r.up() && r.process.grounds(b.Bid).WhyNotSell(&b.Bid) == nil })) == 0
 }
