@@ -7,3 +7,6 @@ The simulator found this, with seed 1000077001358.
 - **Fix:** A copy that its entry relay has withdrawn is recorded only if the signed block states its value.
 - **Test:** `TestARaiseThatFailedIsNotRecordedForWantOfAnotherCopy`.
 - **Cost:** A sale gets no row if its bid entered at two relays, one withdrew it, the other served it and died unheard, and a cap hides its value.
+
+Seed 253100000126 showed it again at ddf21583, in a row that was made four slots late. The entry relay had forgotten the withdrawal as the slot left its window.
+It now keeps that as long as what it served. `TestARelayGivesItsHistoryOnlyWithWhatItServed` failed before.

@@ -30,6 +30,8 @@ type recall struct {
 	served []auction.Hash
 	copied []copied
 	offers []message.Offer
+	// withdrawn were staged from here in vain.
+	withdrawn []auction.Hash
 	// accepted is the one that its beacon nodes broadcast.
 	accepted auction.Hash
 }

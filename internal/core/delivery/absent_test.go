@@ -12,7 +12,7 @@ import (
 
 func TestARelayGivesItsHistoryOnlyWithWhatItServed(t *testing.T) {
 	b := newBench()
-	b.step(func() { b.Served(bidOf(1)) })
+	b.step(func() { b.Served(bidOf(1)); b.Withdrawn(bidOf(2)) })
 	askAt := func(newest auction.Slot) *message.Located {
 		b.effects = nil
 		b.step(func() {
@@ -24,6 +24,7 @@ func TestARelayGivesItsHistoryOnlyWithWhatItServed(t *testing.T) {
 	}
 	late := askAt(key.Slot + 3)
 	require.Equal(t, []auction.Hash{bidOf(1).ID}, late.Served, "a recording may outlast the window")
+	require.Equal(t, []auction.Hash{bidOf(2).ID}, late.Withdrawn)
 	require.True(t, late.History.SinceOpening)
 	require.Nil(t, askAt(key.Slot+3+recalledSlots).History)
 }

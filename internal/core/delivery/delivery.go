@@ -63,8 +63,6 @@ type Deliverer struct {
 type slotState struct {
 	// claims has one for each proposer. Two branches of the chain may give a slot to different validators.
 	claims map[auction.PublicKey]*claim
-	// withdrawn has the bids that were staged from here in vain, by block hash.
-	withdrawn map[auction.Hash][]auction.Hash
 	// announcements are for the marked bids that this relay is to serve, by ID.
 	announcements map[auction.Hash]*announcement
 	// sightings are the blocks that this relay's beacon nodes have had.
@@ -83,7 +81,7 @@ func New(h *host.Host, w *window.Window, node Node) *Deliverer {
 func (d *Deliverer) slot(slot auction.Slot) *slotState {
 	s := d.slots[slot]
 	if s == nil {
-		s = &slotState{claims: map[auction.PublicKey]*claim{}, withdrawn: map[auction.Hash][]auction.Hash{}, announcements: map[auction.Hash]*announcement{}}
+		s = &slotState{claims: map[auction.PublicKey]*claim{}, announcements: map[auction.Hash]*announcement{}}
 		if slot >= d.window.Oldest() {
 			d.slots[slot] = s
 		}

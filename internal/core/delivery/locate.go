@@ -166,9 +166,7 @@ func (d *Deliverer) LookedUp(lookup Lookup, onDisk, staged []*auction.Bid, deliv
 	block := blockName{slot, lookup.BlockHash}
 	reply.Remembers, reply.Served = slot >= d.window.Oldest() && d.RanSinceOpening(slot), d.recalled[block].served
 	reply.Offers, reply.KeepsNotes = slices.Clone(d.recalled[block].offers), reply.Remembers || d.node.Vouches(slot)
-	if s := d.slots[slot]; s != nil {
-		reply.Withdrawn = s.withdrawn[lookup.BlockHash]
-	}
+	reply.Withdrawn = d.recalled[block].withdrawn
 	for _, bid := range onDisk {
 		reply.OnDisk = append(reply.OnDisk, *bid)
 	}

@@ -47,8 +47,10 @@ func (d *Deliverer) Served(bid *auction.Bid) {
 
 // Withdrawn notes that this relay had a bid staged, and has not vouched for it.
 func (d *Deliverer) Withdrawn(bid *auction.Bid) {
-	s := d.slot(bid.Key.Slot)
-	s.withdrawn[bid.Rank.BlockHash] = append(s.withdrawn[bid.Rank.BlockHash], bid.ID)
+	name := blockName{bid.Key.Slot, bid.Rank.BlockHash}
+	r := d.recalled[name]
+	r.withdrawn = append(r.withdrawn, bid.ID)
+	d.recalled[name] = r
 }
 
 // record starts a turn's one recording. It carries on the search for the block, if there was one.
