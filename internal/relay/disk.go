@@ -89,7 +89,9 @@ func (r *Relay) applyRetention(ctx context.Context) {
 		backup.Tidy(r.setup.Relay.DataDir)
 		now := r.now()
 		before := r.timetable.KeepFrom(reach.Follow(r.auctions.Newest(), now.Wall, now.Mono))
-		if err := r.repairer.Expire(before); err != nil {
+		if r.ledger.HoldsRetention() {
+			continue
+		} else if err := r.repairer.Expire(before); err != nil {
 			r.log.Warn("could not delete old bids", "error", err)
 		}
 	}

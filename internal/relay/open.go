@@ -139,7 +139,6 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		LinkBitsPerSecond: r.linkBits(), UntilLull: r.untilLull, Deleting: func(before auction.Slot) { r.ledger.Retire(before) },
 		Archive: r.openArchive(), Level: r.level,
 	})
-	backup.Tidy(settings.DataDir)
 	if !intact {
 		if err := patiently(r.repairer.Doubt); err != nil {
 			return closeAll, err
@@ -164,6 +163,7 @@ func (r *Relay) openStore(ctx context.Context, head auction.Slot) (bids *store.S
 	options := store.Options{Network: r.network.ID(), Logger: r.log, Fault: r.faults.disk}
 	err = r.awaitDisk(ctx, head, func() (err error) {
 		var heldBack error
+		backup.Tidy(r.setup.Relay.DataDir) // its links would keep deleted packs' space
 		if bids, err = store.Open(r.bidsDir(), options); kv.IsDiskFault(err) {
 			options.KeepFrom, heldBack = r.keepFromAtStart(ctx, head)
 		}

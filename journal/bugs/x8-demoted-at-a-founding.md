@@ -16,5 +16,5 @@ Waiting for every follower was not chosen, since one that never starts would sto
 
 **Tests.** The end of `TestEmptyDisksOnAnOldFileFoundNothingWithoutTheCommand`, `TestANewFoundingDemotesNoVoterWithTheLastCopiesToKeepARegionOdd` and `TestANewFoundingGoesByTheSeatsThatTheRelayLastSaw`.
 
-**Cost and what is left.** A region with two survivors of three needs a third relay before the founding. If no voter of the new roster has a folder that ran this release in the old network, none knows that there was one.
+**Cost and what is left.** A region with two survivors of three needs a third relay before the founding. The check needs a voter whose folder ran this release, and saw the follower vote last. A tester showed it missed at a voter that was down as its own seat moved.
 That is `TestADemotedVotersBidsAreNotDenied`, which is expected to fail.

@@ -137,8 +137,9 @@ func (v *voter) start(intact bool) {
 	running.Go(func() { rows.Run(ctx) })
 	running.Go(func() {
 		for range wait.Every(ctx, 250*time.Millisecond) {
-			repairs.Progress()
-			assert.NoError(w, repairs.Expire(times.KeepFrom(w.closed()+1)))
+			if repairs.Progress(); !rows.HoldsRetention() {
+				assert.NoError(w, repairs.Expire(times.KeepFrom(w.closed()+1)))
+			}
 		}
 	})
 	if w.archives {

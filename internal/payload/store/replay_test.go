@@ -90,7 +90,7 @@ func TestALossFromTheIndexsLogIsNoticedOnceItsPacksAreSealed(t *testing.T) {
 		s := storetest.Open(t, store.Options{FS: disk})
 		require.NoError(t, s.Import([]store.Copy{{Record: store.Record{Bid: b.Bid, ReceivedAt: time.Now()}, Payload: b.Payload}}))
 		time.Sleep(2 * time.Second)
-		require.NoError(t, s.Close())
+		disk = disk.CrashClone(vfs.CrashCloneCfg{})
 		harmFiles(t, disk, ".log", func(content []byte) []byte { return content[:len(content)/4] })
 		s = storetest.Open(t, store.Options{FS: disk})
 		require.NotEmpty(t, s.Lacks([]auction.Ref{b.Ref()}))

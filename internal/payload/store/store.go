@@ -200,7 +200,9 @@ func (s *Store) lastCheckpoint() error {
 	if err := s.checkpoint(); err != nil {
 		return err
 	}
-	return s.index.Write(func(*pebble.DB) error { return s.ends.save(func(of map[uint64]uint32) { clear(of) }) })
+	return s.index.Write(func(*pebble.DB) error {
+		return errors.Join(s.index.SyncTally(), s.ends.save(func(of map[uint64]uint32) { clear(of) }))
+	})
 }
 
 // Close waits for the write in progress and releases the files.

@@ -78,6 +78,8 @@ type Ledger struct {
 	reviewing sync.Mutex
 	// unaware is set until a disk that has just been refilled has heard what lapsed before that.
 	unaware atomic.Bool
+	// doubted is set from a refill until the lists that it left without a tenure have been seen to.
+	doubted atomic.Bool
 	// mended is the footing on which no list was last found to need mending.
 	mended atomic.Pointer[footing]
 
@@ -102,6 +104,7 @@ func Open(config Config) (*Ledger, error) {
 		budget: rate.NewLimiter(budgetPerSecond, budgetBurst), indexFrom: math.MaxUint64, firstSlot: config.Closed() + openSlots,
 		unsaved: unsaved{records: map[string]bool{}}, served: served{best: map[auction.Hash]Row{}},
 	}
+	l.doubted.Store(l.isRefilling())
 	if err := l.adoptRows(); err != nil {
 		config.Logger.Warn("could not share the ledger's older rows; they are still listed, and the next start tries again", "error", err)
 	}

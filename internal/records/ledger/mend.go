@@ -14,7 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// Rows that have outlived their bids are mended once the loss of one more region's disks would end their list.
+// Rows that have outlived their bids are mended once the loss or replacement of a minority of regions' disks would end their list.
 // A voter with no tenure of such a slot then fetches the whole list, and so earns one.
 //
 // A share would not do. If rows moved, a voter that is restored from a backup would vouch without those that it had been given.
@@ -47,10 +47,23 @@ func (t *tenures) footing() (f footing, growing bool) {
 // Pending is 1 until this voter knows that no list needs mending here, and otherwise 0.
 func (l *Ledger) Pending() int {
 	view, mended := l.delivered.View(), l.mended.Load()
-	if l.config.TraceSlots == 0 || !view.Roster.Votes(l.config.Self) || mended != nil && mended.from == view.From && mended.wholeFrom == l.config.Store.WholeFrom() {
+	if !l.keepsTraces() || !view.Roster.Votes(l.config.Self) || mended != nil && mended.from == view.From && mended.wholeFrom == l.config.Store.WholeFrom() {
 		return 0
 	}
 	return 1
+}
+
+// HoldsRetention reports whether no bid should expire for now. A disk in doubt has no tenure, so its deletions may end lists.
+func (l *Ledger) HoldsRetention() bool {
+	if l.isRefilling() {
+		l.doubted.Store(true)
+	}
+	return l.config.TraceSlots > 0 && l.doubted.Load() && l.delivered.Roster().Votes(l.config.Self) && l.hasRoom()
+}
+
+func (l *Ledger) hasRoom() bool {
+	space := l.config.Store.Space()
+	return l.config.Store.Writable() && space.Free >= space.Total/100*sparePercent
 }
 
 // watchTraces looks once a slot, since another voter's loss may call for mending here.
@@ -68,7 +81,7 @@ func (l *Ledger) watchTraces(ctx context.Context) {
 
 func (l *Ledger) mend(ctx context.Context) error {
 	members := l.delivered.View().Roster
-	if l.config.TraceSlots == 0 || !members.Votes(l.config.Self) {
+	if !l.keepsTraces() || !members.Votes(l.config.Self) {
 		return nil
 	}
 	l.Retire(max(l.missedBelow(), 1)) // a tenure counts only for retired slots
@@ -77,7 +90,8 @@ func (l *Ledger) mend(ctx context.Context) error {
 	if err != nil || !growing || on.from != l.delivered.View().From {
 		return errors.Join(err, errNoTenure)
 	}
-	past := tenure{max(l.config.Store.ExpiredBelow(), l.config.TraceSlots) - l.config.TraceSlots, on.first, votersOf(members)}
+	expired := min(l.config.Store.ExpiredBelow(), l.config.KeepFrom(l.config.Closed()+2*openSlots)) // retention may have been lengthened
+	past := tenure{max(expired, l.config.TraceSlots) - l.config.TraceSlots, on.first, votersOf(members)}
 	frail, err := l.findFrail(ctx, past, own)
 	for _, slots := range slices.Backward(frail) {
 		l.mended.Store(nil)
@@ -87,6 +101,9 @@ func (l *Ledger) mend(ctx context.Context) error {
 		l.mended.Store(&on)
 	} else if errors.Is(err, errUnmending) {
 		l.mended.Store(nil)
+	}
+	if err == nil || errors.Is(err, errUnmending) {
+		l.doubted.Store(false)
 	}
 	return err
 }
@@ -179,7 +196,7 @@ func (l *Ledger) fetchLists(ctx context.Context, left tenure, own tenures) error
 }
 
 func (l *Ledger) keepLists(rows []Row, done tenure, own tenures) (err error) {
-	if space := l.config.Store.Space(); len(rows) > 0 && (!l.config.Store.Writable() || space.Free < space.Total/100*sparePercent) {
+	if len(rows) > 0 && !l.hasRoom() {
 		return errNoRoom
 	} else if err := l.table.change(Received, addRow, rows); err != nil || done.First == done.End {
 		return err
@@ -225,16 +242,24 @@ func (c *coverage) split(whole tenure) (parts []tenure) {
 	return parts
 }
 
-// isFrail reports whether a slot's list is whole, but would not be if some region's voters were wiped. A silent one may have been.
+// isFrail reports whether a slot's list is whole, but would not be if a minority of regions were wiped. A silent one may have been.
 func (c *coverage) isFrail(slot auction.Slot) bool {
 	if c.judge(slot, c.rosters()) != nil {
 		return false
 	}
-	for _, members := range c.rosters() {
-		for region := range members.Regions() {
-			if c.without(members.Voters(region)).judge(slot, c.rosters()) != nil {
-				return true
-			}
+	return slices.ContainsFunc(c.rosters(), func(members *roster.Roster) bool {
+		return c.endsWithout(slot, members, 0, int(members.Regions())-members.Majority())
+	})
+}
+
+// endsWithout tries the loss of each choice of some regions, from one on.
+func (c *coverage) endsWithout(slot auction.Slot, members *roster.Roster, from roster.Region, regions int) bool {
+	if regions == 0 {
+		return c.judge(slot, c.rosters()) != nil
+	}
+	for region := from; region < members.Regions(); region++ {
+		if c.without(members.Voters(region)).endsWithout(slot, members, region+1, regions-1) {
+			return true
 		}
 	}
 	return false

@@ -70,8 +70,8 @@ func TestMendingDoesNotCountOnASilentDisk(t *testing.T) {
 	}
 	members, err := roster.New(voters)
 	require.NoError(t, err)
-	blank, kept := holding{Expiry: expiry{Below: 100}}, holding{Expiry: expiry{Below: 100, Tenures: []tenure{{0, 100, voters}}}}
-	c := &coverage{newest: members, heard: map[roster.RelayID]holding{0: blank, 1: kept, 2: kept, 3: kept}}
+	kept := holding{Expiry: expiry{Below: 100, Tenures: []tenure{{0, 100, voters}}}}
+	c := &coverage{newest: members, heard: map[roster.RelayID]holding{0: kept, 1: kept, 2: kept, 3: kept}}
 	require.True(t, c.isFrail(50))
 	c.note(4, kept)
 	require.False(t, c.isFrail(50))
@@ -103,4 +103,46 @@ func TestRepairIsPendingWhileAVoterOfV060LacksAFrailList(t *testing.T) {
 	})
 	require.ErrorIs(t, upgraded.mend(t.Context()), errUnmending)
 	require.Positive(t, upgraded.Pending())
+}
+
+func TestTracesAreStillMendedOnceBidsAreKeptForEver(t *testing.T) {
+	n := newAging(t, 500)
+	n.reach(1051)
+	for id := range roster.RelayID(3) {
+		n.wipeInTurn(id)
+		r := n.relays[id]
+		r.config.TraceSlots, r.config.KeepFrom = 0, func(auction.Slot) auction.Slot { return 0 }
+		r.tend(t.Context(), closedSlot)
+		require.Positive(t, r.Pending())
+		require.NoError(t, r.mend(t.Context()))
+	}
+	require.Equal(t, []int64{30, 20, 10}, n.find(Received, inSlot(950)))
+}
+
+func TestADiskInDoubtHoldsRetentionUntilItsListsAreSafe(t *testing.T) {
+	n := newAging(t, 500)
+	n.reach(1051)
+	r := n.relays[0]
+	require.False(t, r.HoldsRetention())
+	for _, refilling := range []bool{true, false} {
+		n.refilling[0].Store(refilling)
+		require.True(t, r.HoldsRetention())
+	}
+	require.NoError(t, r.mend(t.Context()))
+	require.False(t, r.HoldsRetention())
+}
+
+func TestAListIsFrailIfOneChangeOfRosterCouldEndIt(t *testing.T) {
+	var voters []roster.Member
+	for id := range roster.RelayID(5) {
+		voters = append(voters, roster.Member{ID: id, Region: roster.Region(id), Voter: true})
+	}
+	members, err := roster.New(voters)
+	require.NoError(t, err)
+	c := &coverage{newest: members, heard: map[roster.RelayID]holding{}}
+	for _, m := range voters {
+		c.note(m.ID, holding{Expiry: expiry{Below: 951, Tenures: []tenure{{900, 951, voters}}}})
+	}
+	require.False(t, c.isFrail(950))
+	require.True(t, c.without([]roster.RelayID{4}).isFrail(950))
 }

@@ -148,7 +148,7 @@ func (l *Ledger) undoRollback(t *tenures) error {
 
 // Retire gives a row to each bid that retention is about to delete, if rows are to outlive bids.
 func (l *Ledger) Retire(before auction.Slot) {
-	if l.config.TraceSlots == 0 {
+	if !l.keepsTraces() {
 		return
 	}
 	var err error
@@ -168,7 +168,7 @@ func (l *Ledger) reviewTenures(retired, listed auction.Slot) error {
 	return l.changeTenures(func(t *tenures) {
 		disk, view, closed := l.config.Store, l.delivered.View(), l.config.Closed()
 		wholeFrom, expired := disk.WholeFrom(), disk.ExpiredBelow()
-		refilling := wholeFrom == repair.Refilling || l.config.Refilling != nil && l.config.Refilling()
+		refilling := wholeFrom == repair.Refilling || l.isRefilling()
 		if refilling || wholeFrom != t.WholeFrom || expired > t.Retired {
 			t.clip(0, t.Retired)
 			t.Growing, t.Uncut = false, false
@@ -180,7 +180,7 @@ func (l *Ledger) reviewTenures(retired, listed auction.Slot) error {
 			slices.Equal(t.List[last].Voters, votersOf(view.Previous)) && t.List[last].End >= closed {
 			t.List[last].End = max(t.List[last].End, view.From) // its roster has slots to finish
 		}
-		if l.config.TraceSlots > 0 && !refilling && view.Roster.Votes(l.config.Self) && l.hasAllBids() {
+		if l.keepsTraces() && !refilling && view.Roster.Votes(l.config.Self) && l.hasAllBids() {
 			voters, missed := votersOf(view.Roster), l.missedBelow()
 			if !t.Growing || t.From != view.From {
 				// Repair has not restored what may have expired by now.
@@ -220,7 +220,7 @@ func (l *Ledger) changeTenures(change func(*tenures)) error {
 	l.reviewing.Lock()
 	defer l.reviewing.Unlock()
 	t, stored, err := l.readTenures()
-	if err != nil || stored == nil && l.config.TraceSlots == 0 {
+	if err != nil || stored == nil && !l.keepsTraces() {
 		return err
 	}
 	change(&t)
@@ -247,4 +247,11 @@ func votersOf(members *roster.Roster) (voters []roster.Member) {
 // tracesFrom returns the slot before which rows are removed.
 func (l *Ledger) tracesFrom() auction.Slot {
 	return max(l.config.Store.KeepsFrom(), l.config.TraceSlots) - l.config.TraceSlots
+}
+
+func (l *Ledger) isRefilling() bool { return l.config.Refilling != nil && l.config.Refilling() }
+
+// keepsTraces reports whether rows may outlive their bids, by the settings or because retention was once shorter.
+func (l *Ledger) keepsTraces() bool {
+	return l.config.TraceSlots > 0 || l.config.KeepFrom != nil && l.lapsedBelow() > l.config.KeepFrom(l.config.Closed()+2*openSlots)
 }
