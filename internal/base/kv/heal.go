@@ -123,6 +123,8 @@ func (d *DB) openLocked(prepare func() error) error {
 	files := &fuse{FS: measuring{d.files, d}, onBlown: d.failed.Raise}
 	options := d.config.Options.Clone()
 	options.FS, options.Lock, options.Logger = files, lock, pebbleLog{d.log}
+	// A flush that excises reads tables, which a blown fuse may have discarded. Pebble would retry it for ever.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.EventListener = &pebble.EventListener{
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { d.noteCorruption(files, info) },
 		BackgroundError: func(err error) { d.log.Debug("maintenance failed", "error", err) },
