@@ -35,9 +35,19 @@ type offer struct {
 	// shared are blobs that the relay has from other builders.
 	shared atomic.Pointer[map[stream.ShortName]bool]
 
+	produceOnce sync.Once
+	produced    []Piece
+	unproduced  error
+
 	mu       sync.Mutex
 	finished bool
 	failure  error // why the payload could not be produced
+}
+
+// payload produces only once, though the relay may ask for the bid's root and then for its upload.
+func (o *offer) payload(fork string) ([]Piece, error) {
+	o.produceOnce.Do(func() { o.produced, o.unproduced = o.produce(fork) })
+	return o.produced, o.unproduced
 }
 
 // finish reports the outcome. If the payload could not be produced, that error
@@ -134,7 +144,7 @@ func (u *uploader) run(ctx context.Context) {
 
 func (u *uploader) pieces(r request) (pieces []Piece, err error) {
 	if r.missing == nil {
-		if r.bid.pieces, err = r.bid.produce(r.fork); err == nil && u.terms.Deltas && r.bid.isBid {
+		if r.bid.pieces, err = r.bid.payload(r.fork); err == nil && u.terms.Deltas && r.bid.isBid {
 			r.bid.pieces = u.coder.CodeAndBundle(r.bid.slot, r.bid.pieces, func(name Hash) bool { return u.sent.has(r.bid.slot, name) })
 		}
 		return r.bid.pieces, err

@@ -145,3 +145,24 @@ func (o *overheard) Read(p []byte) (int, error) {
 	o.bytes = append(o.bytes, p[:n]...)
 	return n, err
 }
+
+func TestAClientThatFindsRootsProducesEachPayloadOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Electra))
+		r.beatEveryBid(auction.Hash{9}, ethtest.Attributes(r.network, slot, ethtest.Hash("parent", 1), 0))
+		dialer := builder.Dialer{DialContext: bubble.Dial, FindRoot: func(_ string, produce func() ([]builder.Piece, error), roots []builder.Hash) (builder.Hash, error) {
+			pieces, _ := produce()
+			return eth.FindRoot(eth.Electra, pieces, roots)
+		}}
+		client, err := dialer.Dial(t.Context(), "http://"+r.link.Addr().String(), ethtest.Builder(0))
+		require.NoError(t, err)
+		defer client.Close()
+		whole, calls := smallBid(r.network), 0
+		bid, err := builder.BidOf(whole.SSZ())
+		require.NoError(t, err)
+		bid.Pieces = func() ([]builder.Piece, error) { calls++; return whole.Payload, nil }
+		answer, err := client.SubmitBid(t.Context(), bid)
+		require.NoError(t, err)
+		require.Equal(t, []any{builder.Saved, 1}, []any{answer.Code, calls})
+	})
+}

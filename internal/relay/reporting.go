@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/live"
@@ -109,11 +110,13 @@ func (r *Relay) awaitLull(ctx context.Context) {
 // published, so that the record outlives either relay.
 func (r *Relay) recordDelivery(e delivery.Delivered) {
 	var err error
-	switch {
+	switch contested := e.Contested && r.level() >= level.Mended; {
 	case e.TraceOnly:
-		err = r.ledger.EstimateTrace(e.Bid, e.Inferred)
+		err = r.ledger.EstimateTrace(e.Bid, contested)
+	case contested:
+		err = r.ledger.Contest(e.Bid)
 	case e.Doubtful:
-		err = r.ledger.Estimate(e.Bid, e.Inferred)
+		err = r.ledger.Estimate(e.Bid)
 	case e.Inferred:
 		err = r.ledger.Infer(e.Bid)
 	default:

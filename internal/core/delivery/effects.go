@@ -81,6 +81,8 @@ type Delivered struct {
 	Bid *auction.Bid
 	// Inferred is set unless the signed block can have been taken at no other value.
 	Inferred bool
+	// Contested is set if a bid of another value is known, and may have been served.
+	Contested bool
 	// Doubtful is set if a relay that is out of reach may have served a better bid, which it alone knows to be valid.
 	Doubtful bool
 	// TraceOnly is set, with Doubtful, if Bid is a staged copy whose payload may be spoilt. The row must not name its ID.

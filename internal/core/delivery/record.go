@@ -94,11 +94,11 @@ func (d *Deliverer) advanceRecording(r *recording) (finished bool) {
 	}
 	if copies := d.unmarkedSales(r); copies != nil {
 		if sold := d.traceOf(copies); sold != nil && d.Due(r.startedAt+recordPatience) && d.Roster.IsQuorum(s.replied) {
-			d.Emit(Delivered{Bid: sold, Inferred: d.infers(r, sold), Doubtful: true, TraceOnly: true})
+			d.Emit(Delivered{Bid: sold, Inferred: d.infers(r, sold), Contested: d.isContested(r, sold), Doubtful: true, TraceOnly: true})
 			return true
 		}
 	} else if bid := d.signedFor(r); bid != nil {
-		d.Emit(Delivered{Bid: bid, Inferred: d.infers(r, bid), Doubtful: d.doubts(r.candidates(), bid)})
+		d.Emit(Delivered{Bid: bid, Inferred: d.infers(r, bid), Contested: d.isContested(r, bid), Doubtful: d.doubts(r.candidates(), bid)})
 		return true
 	}
 	told := func(id roster.RelayID) bool { return s.replied(id) && len(s.bids) > 0 }
@@ -143,20 +143,23 @@ func (d *Deliverer) signedFor(r *recording) *auction.Bid {
 
 // infers reports whether the block may have been signed at another value than the one chosen.
 func (d *Deliverer) infers(r *recording, chosen *auction.Bid) bool {
+	// Even if all reply, wiped disks may have held the only copies of another value.
+	return d.isContested(r, chosen) || !r.states(chosen) && !d.Roster.IsQuorum(r.search.intact)
+}
+
+func (r *recording) states(bid *auction.Bid) bool {
+	return r.worth != auction.Span{} && r.worth.Has(bid.Rank.Value)
+}
+
+// isContested reports whether such another value is known.
+func (d *Deliverer) isContested(r *recording, chosen *auction.Bid) bool {
 	s := r.candidates()
-	differs := func(bid *auction.Bid) bool { return bid.Rank.Value != chosen.Rank.Value }
 	// If nobody seems to have served the chosen one either, some relay's account is missing.
 	rival := func(bid *auction.Bid) bool {
-		return differs(bid) && (d.mayHaveServed(s, bid) || !d.mayHaveServed(s, chosen))
+		return bid.Rank.Value != chosen.Rank.Value && (d.mayHaveServed(s, bid) || !d.mayHaveServed(s, chosen))
 	}
-	if slices.ContainsFunc(s.bids, rival) {
-		return true
-	}
-	if r.worth != (auction.Span{}) && r.worth.Has(chosen.Rank.Value) {
-		return false
-	}
-	// Even if all reply, wiped disks may have held the only copies of another value.
-	return !d.Roster.IsQuorum(s.intact) || !d.everyRelay(s.replied) && slices.ContainsFunc(s.copies, func(held replica) bool { return rival(held.bid) })
+	return slices.ContainsFunc(s.bids, rival) ||
+		!r.states(chosen) && !d.everyRelay(s.replied) && slices.ContainsFunc(s.copies, func(held replica) bool { return rival(held.bid) })
 }
 
 func (s *search) wasServed(bid *auction.Bid) bool {

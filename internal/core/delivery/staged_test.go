@@ -57,7 +57,7 @@ func TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid(t *testing.T) {
 	for name, c := range map[string]struct {
 		withdrawn []auction.Hash
 		want      Delivered
-	}{"in doubt": {nil, Delivered{Bid: bidOf(2), Inferred: true}}, "withdrawn": {[]auction.Hash{bidOf(2).ID}, Delivered{Bid: bidOf(1), Inferred: true, Doubtful: true}}} {
+	}{"in doubt": {nil, Delivered{Bid: bidOf(2), Inferred: true, Contested: true}}, "withdrawn": {[]auction.Hash{bidOf(2).ID}, Delivered{Bid: bidOf(1), Inferred: true, Contested: true, Doubtful: true}}} {
 		b, signed := newBench(), SignedBlock{Key: key, Root: auction.Hash{9}}
 		b.step(func() { b.Deliver(1, signed, false, 0) })
 		quorum := &message.Located{

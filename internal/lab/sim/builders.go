@@ -64,7 +64,7 @@ type bid struct {
 	// recorder is the first relay to record it as delivered.
 	recorder   *relay
 	recordedAt time.Duration
-	// valueStated is set once a row for it is not inferred.
+	// valueStated is set once a row for it is not contested.
 	valueStated bool
 }
 

@@ -144,7 +144,7 @@ func (w *world) checkRecord(p *process, row delivery.Delivered) {
 	signed, recorded := w.ledger.released[turnOf(row.Bid.Key)], w.ledger.recordedAs(row)
 	w.logf("%v records %v", p, recorded)
 	w.ledger.recorded = append(w.ledger.recorded, recorded)
-	recorded.valueStated = recorded.valueStated || !row.Inferred
+	recorded.valueStated = recorded.valueStated || !row.Contested
 	if recorded.recorder == nil {
 		recorded.recorder, recorded.recordedAt = p.relay, w.now
 	}
@@ -163,6 +163,8 @@ func (w *world) checkRecord(p *process, row delivery.Delivered) {
 	switch {
 	case !signed.broadcast && !signed.swallowed || recorded.Rank.BlockHash != signed.BlockHash:
 		w.violate(Recorded, "%v recorded %v, which was not published", p, recorded)
+	case row.Contested && len(w.ledger.byBlock[signed.BlockHash]) == 1:
+		w.violate(Recorded, "%v states no value for %v, whose block was bid once", p, recorded)
 	case !row.Inferred && recorded.Rank.Value != signed.bid.Rank.Value:
 		w.violate(Recorded, "%v is sure of %v, but the proposer signed %v", p, recorded, signed.bid)
 	case !w.net.stormy.absentSince(since) || w.net.off || w.rosters.changing:

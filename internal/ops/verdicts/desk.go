@@ -63,7 +63,7 @@ func (d *Desk) LookUp(ctx context.Context, bid Ref, asker string) (*stream.Verdi
 		return nil, whyNone(r.Gaps)
 	}
 	if row, found := d.config.Delivered(bid.Slot); found {
-		if r.Delivered = rivalOf(row.Key, row.Rank, 0); row.IsInferred() {
+		if r.Delivered = rivalOf(row.Key, row.Rank, 0); row.IsContested() {
 			r.Delivered.Value = ""
 		}
 	}

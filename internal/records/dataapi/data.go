@@ -81,10 +81,10 @@ func asDelivered(row ledger.Row) deliveredRow {
 		Slot: row.Key.Slot, Parent: row.Key.Parent.String(), BlockHash: row.Rank.BlockHash.String(),
 		Builder: row.Rank.Builder.String(), Proposer: row.Proposer.String(), FeeRecipient: row.FeeRecipient.String(),
 		GasLimit: row.GasLimit, GasUsed: row.GasUsed, Value: row.Rank.Value.String(), BlockNumber: row.BlockNumber, NumTx: row.NumTx,
-		Supposed: row.IsSupposed(),
+		Inferred: row.IsInferred(), Supposed: row.IsSupposed(),
 	}
-	if row.IsInferred() {
-		shown.Value, shown.Inferred, shown.LikelyValue = "", true, shown.Value
+	if row.IsContested() {
+		shown.Value, shown.LikelyValue = "", shown.Value
 	}
 	return shown
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 )
 
 // The delivered blocks are a replicated table of rows, keyed by slot and block hash.
@@ -25,25 +24,25 @@ func (l *Ledger) Infer(bid *auction.Bid) error {
 	return l.record(context.Background(), bid, inferenceMark)
 }
 
-// Estimate is Deliver for a block of which a better bid may have been served. If its value is in doubt too, the relay that did so raises the row.
-func (l *Ledger) Estimate(bid *auction.Bid, inferred bool) error {
-	return l.record(context.Background(), bid, l.markEstimate(inferred))
+// Contest is Infer for a block that is known at another value, which may have been served. It needs level 7.
+func (l *Ledger) Contest(bid *auction.Bid) error {
+	return l.record(context.Background(), bid, contestMark)
 }
 
-func (l *Ledger) markEstimate(inferred bool) int64 {
-	if !inferred && l.config.Level != nil && l.config.Level() >= level.Mended {
-		return valueMark
-	}
-	return estimateMark
+// Estimate is Deliver for a block of which a better bid may have been served. The relay that did so then raises the row.
+func (l *Ledger) Estimate(bid *auction.Bid) error {
+	return l.record(context.Background(), bid, estimateMark)
 }
 
 // EstimateTrace is Estimate for a copy that may be a spoilt twin of the one delivered. Its row has no ID.
-func (l *Ledger) EstimateTrace(bid *auction.Bid, inferred bool) error {
+func (l *Ledger) EstimateTrace(bid *auction.Bid, contested bool) error {
 	row, err := rowOf(bid)
 	if err != nil {
 		return err
 	}
-	row.ID, row.ReceivedMs = auction.Hash{}, l.markEstimate(inferred)
+	if row.ID, row.ReceivedMs = (auction.Hash{}), estimateMark; contested {
+		row.ReceivedMs = contestMark
+	}
 	return l.save(context.Background(), &row)
 }
 
@@ -108,16 +107,19 @@ const (
 	reportMark
 	// inferenceMark is on the last of several that the proposer can have been served.
 	inferenceMark
-	// valueMark is on an estimate whose value is sure.
-	valueMark
+	// contestMark is on an inference that another known value contradicts.
+	contestMark
 )
 
-var leastSureFirst = []int64{supposedMark, noticeMark, estimateMark, inferenceMark, valueMark, reportMark}
+var leastSureFirst = []int64{supposedMark, noticeMark, estimateMark, inferenceMark, contestMark, reportMark}
 
 // IsInferred reports whether a delivered block may have been signed at another of the values at which it was bid.
 func (r *Row) IsInferred() bool {
-	return r.IsSupposed() || r.ReceivedMs == estimateMark || r.ReceivedMs == inferenceMark
+	return r.IsSupposed() || r.IsContested() || r.ReceivedMs == estimateMark || r.ReceivedMs == inferenceMark
 }
+
+// IsContested reports whether another value is known to have been on offer, so that none may be stated.
+func (r *Row) IsContested() bool { return r.ReceivedMs == contestMark }
 
 // IsSupposed reports whether nobody knows that this network sold a public block.
 func (r *Row) IsSupposed() bool { return r.ReceivedMs == supposedMark }
@@ -125,7 +127,7 @@ func (r *Row) IsSupposed() bool { return r.ReceivedMs == supposedMark }
 // compareTruth puts the truer of two rows of one block first: the surer, and then the higher estimate or else the lower.
 func compareTruth(a, b *Row) int {
 	order := a.Rank.Compare(&b.Rank)
-	if a.ReceivedMs <= estimateMark || a.ReceivedMs == valueMark {
+	if a.ReceivedMs <= estimateMark {
 		order = -order
 	}
 	return cmp.Or(cmp.Compare(slices.Index(leastSureFirst, b.ReceivedMs), slices.Index(leastSureFirst, a.ReceivedMs)), order)

@@ -434,7 +434,7 @@ func TestTheRelayThatServedABetterBidRaisesAnEstimate(t *testing.T) {
 		n.relays[2].Served(bid)
 	}
 	n.links.SetDown(true, 2)
-	require.NoError(t, n.relays[0].Estimate(doubted[0], true))
+	require.NoError(t, n.relays[0].Estimate(doubted[0]))
 	require.NoError(t, n.relays[0].Deliver(sure[0]))
 	require.Equal(t, []int64{11, 10}, n.find(Delivered, unfiltered))
 
@@ -452,12 +452,12 @@ func TestARowSaysThatItsValueIsInferredUntilSomeRelayIsSure(t *testing.T) {
 		given, row int
 		inferred   bool
 	}{
-		{func(bid *auction.Bid) error { return n.relays[0].Estimate(bid, true) }, 1, 1, true},
+		{n.relays[0].Estimate, 1, 1, true},
 		{n.relays[1].Infer, 2, 2, true},
 		{n.relays[2].Infer, 0, 0, true},
 		{n.relays[0].Infer, 2, 0, true},
-		{func(bid *auction.Bid) error { return n.relays[2].Estimate(bid, false) }, 1, 1, false},
-		{n.relays[0].Infer, 0, 1, false},
+		{n.relays[2].Contest, 2, 2, true},
+		{n.relays[0].Infer, 0, 2, true},
 		{n.relays[1].Deliver, 1, 1, false},
 		{n.relays[2].Infer, 0, 1, false},
 	} {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 )
 
 // It may take seconds to learn at which value a block was signed, and the relay that is finding out may die.
@@ -72,13 +73,15 @@ func (l *Ledger) settle(ctx context.Context, notice Row) error {
 	if err != nil && !errors.Is(err, errExpired) {
 		return err
 	}
-	best, inferred := notice, err != nil
+	best, mark := notice, int64(estimateMark)
 	for _, bid := range bids {
-		inferred = inferred || bid.Rank.Value != notice.Rank.Value
+		if bid.Key == notice.Key && bid.Rank.Value != notice.Rank.Value && l.config.Level != nil && l.config.Level() >= level.Mended {
+			mark = contestMark
+		}
 		if bid.Key == notice.Key && bid.Rank.Beats(&best.Rank) {
 			best = bid
 		}
 	}
-	best.ReceivedMs = l.markEstimate(inferred)
+	best.ReceivedMs = mark
 	return l.save(ctx, &best)
 }

@@ -55,9 +55,7 @@ func (l *Ledger) raiseEstimates(ctx context.Context) {
 		if at < 0 || rows[at].IsSupposed() {
 			continue
 		}
-		if own.ReceivedMs = estimateMark; rows[at].ReceivedMs == valueMark && own.Rank.Value == rows[at].Rank.Value {
-			own.ReceivedMs = valueMark
-		}
+		own.ReceivedMs = estimateMark
 		if compareTruth(&own, &rows[at]) < 0 {
 			_ = l.save(ctx, &own) // which keeps trying
 		}
