@@ -38,3 +38,6 @@ A flood from a proposer's own network can still make it late, unless it has regi
 The second account at first began with no history, which let a greedy address go ahead of a newcomer. It now inherits the first one's.
 
 **Cost.** An address can have two uploads at once. A slow bid holds the others at its address for 400 ms, or for up to 2 s while the second account is in use.
+
+**A further attempt** counted only blocks that had not yet hung toward a lane's 16. The story of ever new networks then passed, and that of ever new keys at one address still failed.
+It was not kept. A block counts as hung after 500 ms, so by arithmetic a flood of over 32 a second fills the places again, and a simulator would have four times as many running.

@@ -1,4 +1,4 @@
-# T11: a delivered row's value was below or above the signed one (fixed: a row states only a value that is sure)
+# T11: a delivered row's value was below or above the signed one (partly fixed)
 
 **Found by** reading the code, and then shown by the tester of the core (a model), on running relays of 5c96102.
 
@@ -124,3 +124,10 @@ The simulator now checks estimates too: no row that states a value may have anot
 **Its cost.** A proposer that polls, gets both values and signs the last used to have a row that was right by a guess. It now has none. So the control of the tester's case `known-6`, which does that, fails.
 Its replacement signs either value, with the same requests. The earlier code fails it, with 9 for 5. relayscan reads a missing value as zero, and a client that requires the field cannot parse that page.
 A builder that bids each block once meets this only after faults that leave no quorum to vouch for the slot.
+
+**That went too far.** A tester (a model) saw a block that was bid once lose its value in 3 of 4 rolling upgrades, since every inferred row did. One such row spoils a page for a strict reader, which is worse than the bug.
+So a value is now left out only if another is known and may have been served. That has a mark of its own, which needs level 7, and the mark for a sure estimate is gone. Every other row, old ones too, is listed as before.
+The simulator demands a value for every block that was bid once.
+
+**Still open.** At level 6 the row has the guess. So has one whose recorder cannot learn of the signed bid, because its holders are all wiped or out of reach. `TestNoOtherValueIsStatedThoughTheSignedBidIsLost` shows that.
+Such a recorder sees just what it would of a block that was bid once, so the only cure is the one that was undone.
