@@ -104,6 +104,8 @@ type Bid struct {
 	// Sequence is zero for a firm bid. Any other ends the builder's bids with a lower one on the same slot
 	// and parent, at every relay. Unix nanoseconds will do. It needs Terms.Replacing.
 	Sequence uint64
+	// Void is for a bid with a sequence whose block cannot be sent. It gets BadPayload, and ends only the earlier bids that are worth more. It needs Terms.Void.
+	Void bool
 	// Pieces returns the submission as Cut divides it. It is called at most
 	// once, and holds up the connection's other uploads while it runs. The
 	// pieces must not change afterwards.

@@ -136,7 +136,7 @@ func (c *Client) await(ctx context.Context, bid *Bid, produce producer) (Answer,
 }
 
 func (c *Client) sendBid(bid *Bid, produce producer, answered func(Answer, error)) error {
-	offered := stream.Bid{SignedTrace: bid.Trace[:], RootSigned: bid.RootSigned, Trustless: bid.Trustless, Sequence: bid.Sequence, MakesDeltas: c.terms.Deltas}
+	offered := stream.Bid{SignedTrace: bid.Trace[:], RootSigned: bid.RootSigned, Trustless: bid.Trustless, Sequence: bid.Sequence, Void: bid.Void, MakesDeltas: c.terms.Deltas}
 	if refusal := c.whyNotSend(bid); refusal != nil {
 		go answered(Answer(*refusal), nil)
 		return nil
@@ -151,7 +151,7 @@ func (c *Client) sendBid(bid *Bid, produce producer, answered func(Answer, error
 // whyNotSend refuses a bid that the relay would misread.
 func (c *Client) whyNotSend(bid *Bid) *auction.Refusal {
 	switch t := c.terms; {
-	case bid.Sequence != 0 && !t.Replacing:
+	case bid.Sequence != 0 && !t.Replacing, bid.Void && !t.Void:
 		return auction.Refuse(auction.NoCancellations, "the relay does not let this builder replace its bids")
 	case bid.RootSigned && !t.Roots:
 		return auction.Refuse(Unavailable, "this relay takes no trace that names its beacon root, until it is upgraded")

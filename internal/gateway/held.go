@@ -79,7 +79,7 @@ func (b *bid) submitDehydrated(ctx context.Context, w wish, flaw error) error {
 		return err
 	}
 	defer b.gateway.sendAhead(b.account, b.Trace.Slot, held.newBlobs)
-	return held.forward(ctx)
+	return answerFor(held.flaw, held.forward(ctx))
 }
 
 func (b *bid) readDehydrated(ctx context.Context) (*hydration.Bid, error) {

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -23,24 +25,24 @@ type offer struct {
 	flaw error
 }
 
-// forward sends even a flawed bid's trace if it may lower an earlier bid, or its builder would be held to that one.
+// forward sends even a flawed replacement's trace, or its builder would be held to a bid that it lowers.
 func (o *offer) forward(ctx context.Context) error {
-	if o.flaw == nil {
-		return o.send(ctx)
+	if o.flaw != nil && o.sequence == 0 {
+		return o.flaw
 	}
-	if o.mayLower() {
-		o.pieces = func() ([]payload.Piece, error) { return nil, o.flaw }
-		_ = o.send(ctx)
-	}
-	return o.flaw
-}
-
-func (o *offer) send(ctx context.Context) error {
 	signed := o.trace.Encoded()
 	return o.account.forward(ctx, builder.Bid{
 		Trace: signed.Trace, ParentRoot: signed.ParentRoot, RootSigned: signed.ParentRoot != auction.Hash{}, Trustless: o.trustless, Sequence: o.sequence, Pieces: o.pieces,
-		Pessimistic: o.pessimistic,
+		Pessimistic: o.pessimistic, Void: o.flaw != nil,
 	}, o)
+}
+
+// answerFor returns a bid's flaw, if it has one, unless its builder must send it again.
+func answerFor(flaw, outcome error) error {
+	if refusal, is := errors.AsType[*auction.Refusal](outcome); is && isPassing(refusal) {
+		return outcome
+	}
+	return cmp.Or(flaw, outcome)
 }
 
 // sendAhead follows a bid's answer. Any sooner, its blobs would race its own upload, or slow the bid that beats it.

@@ -68,12 +68,6 @@ func (g *Gateway) obey(ctx context.Context, o *offer, w wish) error {
 type step struct {
 	key      auction.Key
 	sequence uint64
-	value    auction.Value
-}
-
-func (o *offer) mayLower() bool {
-	latest := o.account.latest.Load()
-	return o.sequence != 0 && (latest == nil || latest.key != o.trace.Key() || latest.value.Big().Cmp(o.trace.Value.Big()) > 0)
 }
 
 func (o *offer) isReplaced() bool {

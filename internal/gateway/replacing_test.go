@@ -85,7 +85,14 @@ func TestAReplayedFrameIsNoNewerAtAnotherGateway(t *testing.T) {
 func TestALowerBidThatTheGatewayRefusesStillReachesTheRelay(t *testing.T) {
 	t.Parallel()
 	r := startRelay(t, networkIn(eth.Gloas))
-	last, f := r.noteSequence(), startGateway(t, gateway.Config{}, r)
+	var last atomic.Uint64
+	r.judgeWith(func(_ context.Context, offer *ingest.Offer) error {
+		if offer.Void {
+			last.Store(offer.Sequence)
+		}
+		return auction.Refuse(auction.BadPayload, "no block")
+	})
+	f := startGateway(t, gateway.Config{}, r)
 	tcp, sender := f.dialTCP(t, 0), new(hydrationtest.Sender)
 	numbered := func(sequence uint32) webtest.Headers {
 		return withHeader(webtest.SendSSZ, wholebody.SequenceHeader, fmt.Sprint(sequence))
@@ -104,11 +111,10 @@ func TestALowerBidThatTheGatewayRefusesStillReachesTheRelay(t *testing.T) {
 			require.Equal(t, http.StatusBadRequest, f.Post(t, wholebody.Path, withHeader(numbered(sequence), wholebody.HydrateHeader, "true"), body).Status)
 		},
 	} {
-		sequence += 10
-		f.Post(t, wholebody.Path, numbered(sequence), commonBid(r.network, 0, 100).SSZ()).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
-		sendFlawed(sequence+1, commonBid(r.network, 0, 200))
+		sequence++
+		sendFlawed(sequence, commonBid(r.network, 0, 10))
 		require.EqualValues(t, sequence, last.Load(), name)
-		sendFlawed(sequence+2, commonBid(r.network, 0, 10))
-		require.EqualValues(t, sequence+2, last.Load(), name)
 	}
+	r.refuseWith(auction.NoMajority)
+	f.Post(t, wholebody.Path, withHeader(numbered(9), wholebody.BidTypeHeader, "native"), commonBid(r.network, 0, 1).SSZ()).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
 }

@@ -219,6 +219,8 @@ func TestARefusedReplacementHidesNoLowering(t *testing.T) {
 			bids = append(bids, builder.Bid{Trace: newBid(r.network, wei, ethtest.NewBody(eth.Electra, 1, 2000, 0)).Trace.Encoded().Trace})
 		}
 		require.Equal(t, []auction.Code{auction.Outbid, auction.StaleSequence, auction.Outbid, auction.BuilderNotAllowed}, sendBurst(t, r, bids...))
+		bids[2].Trace = newBid(r.network, 2000, ethtest.NewBody(eth.Electra, 1, 2000, 0)).Trace.Encoded().Trace
+		require.Equal(t, auction.StaleSequence, sendBurst(t, r, bids[1:]...)[1], "the refused bid lowers it")
 	})
 }
 

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -82,9 +81,9 @@ func (b *bid) submit(r *http.Request) (err error) {
 		return flaw
 	}
 	if wholebody.IsDehydrated(r) {
-		return cmp.Or(flaw, b.submitDehydrated(ctx, w, flaw))
+		return answerFor(flaw, b.submitDehydrated(ctx, w, flaw))
 	}
-	return cmp.Or(flaw, b.submitWhole(ctx, w, flaw))
+	return answerFor(flaw, b.submitWhole(ctx, w, flaw))
 }
 
 func (b *bid) submitWhole(ctx context.Context, w wish, flaw error) (err error) {

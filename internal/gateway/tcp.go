@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -124,11 +123,11 @@ func (s *tcpSession) next(ctx, connected context.Context) (tcpbids.Header, error
 		b.memory.Release()
 	} else if refusal = guard.Run(func() error { return s.decode(ctx, b, header, body) }); refusal != nil {
 		b.memory.Release()
-		s.answer(header, cmp.Or(flaw, refusal), start)
+		s.answer(header, answerFor(flaw, refusal), start)
 	} else {
 		s.bids.Go(func() {
 			defer b.memory.Release()
-			s.answer(header, cmp.Or(b.flaw, guard.Run(func() error { return s.submit(connected, b, header) })), start)
+			s.answer(header, answerFor(b.flaw, guard.Run(func() error { return s.submit(connected, b, header) })), start)
 		})
 	}
 	return header, err

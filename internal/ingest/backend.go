@@ -83,6 +83,8 @@ type Offer struct {
 	Trustless bool
 	// Pessimistic is set if the bid must not stand on its builder's collateral.
 	Pessimistic bool
+	// Void is set if the sender has no block for it. It must be refused, but may lower earlier bids.
+	Void bool
 	// Authenticated is set if the sender has proved that it is the builder.
 	Authenticated bool
 	// MakesDeltas is set if the sender codes its access lists itself, when that gains anything.

@@ -72,7 +72,7 @@ func (a *API) terms(builder auction.PublicKey, listed bool) string {
 		}
 	}
 	replacing := listed || a.backend.IsLeaving(builder)
-	return stream.Terms{Blobs: listed, Deltas: listed, Transactions: listed, FirmBids: listed && a.backend.ConsentsToFirmBids(builder), Roots: true, Replacing: replacing, Pessimistic: true, Forks: forks}.String()
+	return stream.Terms{Blobs: listed, Deltas: listed, Transactions: listed, FirmBids: listed && a.backend.ConsentsToFirmBids(builder), Roots: true, Replacing: replacing, Void: replacing, Pessimistic: true, Forks: forks}.String()
 }
 
 // seat counts a listed builder's stream against its key, and a stranger's against its address.

@@ -70,7 +70,7 @@ func (s *session) latestSigned(ctx context.Context, offers []*Offer) (signed []*
 	for next, earlier := range replaced {
 		answer := next.Answer
 		next.Answer = func(err error) {
-			s.answerHidden(ctx, earlier, s.whyReplaced(err))
+			s.answerHidden(ctx, earlier, next, s.whyReplaced(err))
 			answer(err)
 		}
 	}
@@ -78,10 +78,10 @@ func (s *session) latestSigned(ctx context.Context, offers []*Offer) (signed []*
 	return signed
 }
 
-// answerHidden gives the lowest a turn of its own if their replacement was refused, since that may have ended nothing. It does not block.
-func (s *session) answerHidden(ctx context.Context, hidden []*Offer, why error) {
-	if errors.Is(why, errOutnumbered) {
-		lowest := slices.MinFunc(hidden, func(a, b *Offer) int { return bytes.Compare(a.Trace.Value[:], b.Trace.Value[:]) })
+// answerHidden gives the lowest a turn of its own if a replacement that is no lower was refused. It does not block.
+func (s *session) answerHidden(ctx context.Context, hidden []*Offer, replacement *Offer, why error) {
+	byValue := func(a, b *Offer) int { return bytes.Compare(a.Trace.Value[:], b.Trace.Value[:]) }
+	if lowest := slices.MinFunc(hidden, byValue); errors.Is(why, errOutnumbered) && byValue(lowest, replacement) <= 0 {
 		hidden = slices.DeleteFunc(hidden, func(offer *Offer) bool { return offer == lowest })
 		go func() { s.api.backend.Bid(ctx, s.latestSigned(ctx, []*Offer{lowest})...) }()
 	}

@@ -171,7 +171,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	}
 	offer := &Offer{
 		Trace: trace, ParentRoot: offered.ParentRoot, Trustless: offered.Trustless, Sender: s.sender, Network: s.network, Authenticated: true, Sequence: offered.Sequence,
-		MakesDeltas: offered.MakesDeltas, Pessimistic: offered.Pessimistic, FindRoot: s.rootFinder(id, slot),
+		MakesDeltas: offered.MakesDeltas, Pessimistic: offered.Pessimistic, Void: offered.Void, FindRoot: s.rootFinder(id, slot),
 		Fetch: func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {
 			ctx, cancel := silence.Watch(ctx, s.chunks.Load, func() bool { return s.api.sessions.waitsElsewhere(s, bid) })
 			defer cancel()

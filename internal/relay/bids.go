@@ -89,6 +89,8 @@ func cutOff(l *membership.Epochs, now node.Time) *auction.Refusal {
 	return nil
 }
 
+var noBlock = auction.Refuse(auction.BadPayload, "the bid has no block")
+
 // holdHopeless keeps out of the queue a bid that its trace rules out. It may read the disk, so it runs outside the driver's lock.
 func (r *Relay) holdHopeless(ctx context.Context, offer *ingest.Offer, arrived time.Time) (held bool) {
 	trace := &offer.Trace
@@ -96,11 +98,13 @@ func (r *Relay) holdHopeless(ctx context.Context, offer *ingest.Offer, arrived t
 		offer.Answer(membership.NotAMember)
 		return true
 	}
-	var wrongType *auction.Refusal
-	if offer.Trustless {
-		wrongType = r.treasury.NameWallet(trace)
+	var flaw *auction.Refusal
+	if offer.Void {
+		flaw = noBlock
+	} else if offer.Trustless {
+		flaw = r.treasury.NameWallet(trace)
 	}
-	if refusal := cmp.Or(wrongType, r.auctions.Screen(trace)); refusal != nil {
+	if refusal := cmp.Or(flaw, r.auctions.Screen(trace)); refusal != nil {
 		r.refuse(ctx, offer, arrived, refusal)
 		return true
 	}

@@ -21,3 +21,6 @@ A request that lies unread in a paused relay's socket has had no answer, and cou
 
 **A fourth way.** Another tester (a model) showed it on running relays, with a `POST` of terms that had a body. The relay never read that, and so never saw its sender hang up. It now does:
 see `TestARequestForTermsEndsWithItsSenderThoughItHasABody`.
+
+**Across roster changes.** A copy of the tester's fault run sent only delegated auth, and changed the voters nine times in 50 slots, beside kills, pauses, cuts and nine wipes.
+No confirmed terms were lost or stale in 466 reads, no replaced token got 200 in 112 tries, and none of 1,399 wrong grants was served.

@@ -11,4 +11,4 @@
 **Test.** `TestAPledgeThatWasLoweredIsNotStreamedOnceItPasses`.
 
 **The falls themselves stay.** A stream shows the runner-up until the lower bid has passed: the higher one is cancelled, and the lower [may yet fail](m1-stream-keeps-failed-pledge.md). Its last message has the pledge.
-Headers followed each pledge within 190 ms. In 2 of 6 slots they fell to the floor for 20 to 140 ms, just over 1 s after the last pledge, which had had no verdict yet. Voters withdraw such a pledge, and it stands again once it passes.
+Headers followed each pledge within 190 ms. In 2 of 6 slots they fell to the floor for 20 to 250 ms, before and after the fix, just over 1 s after the last pledge, which had had no verdict yet. Voters withdraw such a pledge, and it stands again once it passes.

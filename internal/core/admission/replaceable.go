@@ -19,20 +19,24 @@ const (
 	floorPatience = 200 * time.Millisecond
 )
 
-// replace has an offer take the place of its builder's earlier ones, or says why it cannot.
-func (a *Admission) replace(offer *Offer) *auction.Refusal {
+// replace has an offer take the place of its builder's earlier ones, or else refuses it.
+func (a *Admission) replace(offer *Offer) (taken bool) {
 	key := a.place(offer)
 	replacement := lanes.Offer{Request: offer.Request, Key: key, Rank: offer.Rank, Sequence: offer.Sequence, Trusted: offer.Listed && offer.Authenticated}
-	refusal := cmp.Or(offer.Refusal, a.whyShut(key), a.whyLate(key.Slot, a.Now))
+	shut := cmp.Or(a.whyShut(key), a.whyLate(key.Slot, a.Now))
+	refusal := cmp.Or(offer.Refusal, shut)
 	if refusal == nil {
 		refusal = a.config.Lanes.Take(replacement)
 	}
-	if refusal == nil {
+	switch {
+	case refusal == nil:
 		a.dropReplaced(func(w *waiting) bool { return w.Rank.Builder == offer.Rank.Builder })
-	} else if offer.Authenticated && !a.isOver(key) {
-		a.config.Lanes.Refused(replacement)
+	case offer.Authenticated && !a.isOver(key):
+		a.config.Lanes.Decline(replacement, refusal)
+	default:
+		a.Refuse(offer.Request, cmp.Or(shut, refusal))
 	}
-	return refusal
+	return refusal == nil
 }
 
 // isOver reports whether no builder may change an auction here any more.

@@ -35,8 +35,8 @@ var (
 // Offer takes in a builder's bid, of which nothing has been checked yet.
 func (a *Admission) Offer(offer Offer) {
 	a.Counts.Offers++
-	if offer.Sequence != 0 {
-		offer.Refusal = a.replace(&offer)
+	if offer.Sequence != 0 && !a.replace(&offer) {
+		return
 	}
 	if offer.Refusal != nil {
 		a.Refuse(offer.Request, offer.Refusal)

@@ -46,7 +46,7 @@ func (k *Keeper) Tick() {
 		k.withdrawBarred()
 		k.passOver()
 	}
-	if slices.ContainsFunc(k.lanes, func(l *lane) bool { return len(l.owed) > 0 }) {
+	if slices.ContainsFunc(k.lanes, func(l *lane) bool { return len(l.owed)+len(l.refusals) > 0 }) {
 		k.WakeAt(k.nextReview)
 	}
 	k.rounds = slices.DeleteFunc(k.rounds, k.supervise)
@@ -63,7 +63,7 @@ func (k *Keeper) review() {
 			continue
 		}
 		if sequence := max(k.lowered(l), k.overdue(l), k.disowned(l)); sequence > max(l.cutAt, l.confirmed) {
-			l.cutAt = sequence
+			l.cutAt, l.issued = sequence, max(l.issued, sequence)
 			k.cut(auction.Cut(l.key, l.latest.Rank.Builder, sequence))
 		}
 	}

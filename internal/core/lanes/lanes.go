@@ -50,6 +50,8 @@ type Node interface {
 	CutStamp() time.Duration
 	// Vote reports whether this relay may vote in a slot, and if so notes that it has.
 	Vote(auction.Slot) bool
+	// FreshAt returns the time before which this relay has all that a quorum had stored for a slot.
+	FreshAt(auction.Slot) time.Duration
 	// These report whether a bid gives way to the next best for now, or for good.
 	PassesOver(*auction.Bid) bool
 	Withdraws(*auction.Bid) bool
@@ -87,12 +89,13 @@ type Keeper struct {
 type lane struct {
 	key    auction.Key
 	latest Offer
-	// refused is the latest offer that was not taken.
-	refused Offer
+	// declined are the offers that were not taken, but for those that a later one is as low as.
+	declined []Offer
+	refusals []refusal
 	// owed are the replacements that no quorum is known to have, in order of sequence.
 	owed []*replacement
-	// cutAt is the highest sequence in a round that is under way, and confirmed the highest that a quorum has.
-	cutAt, confirmed uint64
+	// cutAt is the highest sequence in a round that is under way, issued the highest in any, and confirmed the highest that a quorum has.
+	cutAt, issued, confirmed uint64
 }
 
 type replacement struct {
@@ -177,6 +180,9 @@ func (k *Keeper) Withhold(effects []host.Effect) []host.Effect {
 			switch {
 			case answer.Refusal == nil: // its own votes will do
 				r.lane.confirmed = max(r.lane.confirmed, r.Sequence)
+			case !answer.Refusal.Code.Replaces() && k.holds(r.lane, r.Offer, answer.Refusal, r.arrived):
+				delete(k.unanswered, r.Request)
+				continue
 			case !answer.Refusal.Code.Replaces() || r.Sequence <= r.lane.confirmed:
 			case r.abandoned:
 				effect = host.Answer{Request: r.Request, Refusal: unconfirmed}
@@ -222,6 +228,9 @@ func (k *Keeper) drop(over func(*lane) bool) {
 			return false
 		}
 		k.settle(l, l.latest.Sequence)
+		for _, r := range l.refusals {
+			k.Refuse(r.Request, r.why)
+		}
 		return true
 	})
 }

@@ -17,6 +17,8 @@ func (v forLanes) MergeCut(cut *auction.Bid, visibleAt time.Duration) {
 func (v forLanes) CutStamp() time.Duration     { return v.n.gossip.Visibility.CutStamp() }
 func (v forLanes) Vote(slot auction.Slot) bool { return v.n.vote(slot) }
 
+func (v forLanes) FreshAt(slot auction.Slot) time.Duration { return v.n.gossip.FreshAt(slot) }
+
 func (v forLanes) TellFollowers(m message.Message) { v.n.gossip.TellFollowers(m) }
 
 func (v forLanes) PassesOver(bid *auction.Bid) bool { return v.n.grounds(bid).PassesOver(bid) }

@@ -20,10 +20,12 @@ type Bid struct {
 	MakesDeltas bool
 	// Pessimistic keeps the bid off its builder's collateral.
 	Pessimistic bool
+	// Void, with a sequence, says that the trace has no block behind it.
+	Void bool
 }
 
 // A byte of flags follows the root, unless none is set.
-const rootSignedFlag, trustlessFlag, makesDeltasFlag, replaceableFlag, pessimisticFlag = 1, 2, 4, 8, 16
+const rootSignedFlag, trustlessFlag, makesDeltasFlag, replaceableFlag, pessimisticFlag, voidFlag = 1, 2, 4, 8, 16, 32
 
 // Record encodes the bid, which has yet to be given its ID.
 func (b Bid) Record() Record {
@@ -39,6 +41,9 @@ func (b Bid) Record() Record {
 	}
 	if b.Pessimistic {
 		flags |= pessimisticFlag
+	}
+	if b.Void {
+		flags |= voidFlag
 	}
 	if b.Sequence != 0 {
 		return Record{Kind: KindBid, Body: slices.Concat(b.SignedTrace, b.ParentRoot[:], order.AppendUint64([]byte{flags | replaceableFlag}, b.Sequence))}
@@ -60,7 +65,7 @@ func SplitBid(body []byte) Bid {
 	switch {
 	case len(body) == flagsAt+1 && body[flagsAt]&^pessimisticFlag < replaceableFlag:
 		flags = body[flagsAt]
-	case len(body) == flagsAt+1+8 && (body[flagsAt]&^pessimisticFlag)/replaceableFlag == 1:
+	case len(body) == flagsAt+1+8 && (body[flagsAt]&^(pessimisticFlag|voidFlag))/replaceableFlag == 1:
 		if flags, sequence = body[flagsAt], order.Uint64(body[flagsAt+1:]); sequence == 0 || sequence > auction.MaxSequence {
 			return Bid{SignedTrace: body}
 		}
@@ -70,6 +75,6 @@ func SplitBid(body []byte) Bid {
 	return Bid{
 		SignedTrace: body[:submission.SignedTraceSize], ParentRoot: auction.Hash(body[submission.SignedTraceSize:]),
 		RootSigned: flags&rootSignedFlag != 0, Trustless: flags&trustlessFlag != 0, Sequence: sequence, MakesDeltas: flags&makesDeltasFlag != 0,
-		Pessimistic: flags&pessimisticFlag != 0,
+		Pessimistic: flags&pessimisticFlag != 0, Void: flags&voidFlag != 0,
 	}
 }

@@ -29,6 +29,8 @@ type Terms struct {
 	Replacing bool
 	// Pessimistic lets a bid ask not to be served before it has been simulated.
 	Pessimistic bool
+	// Void lets a bid with a sequence say that it has no block.
+	Void bool
 	// Forks has the first slot of each scheduled fork, by name.
 	Forks map[string]auction.Slot
 }
@@ -41,7 +43,7 @@ type termSwitch struct {
 func (t *Terms) switches() []termSwitch {
 	return []termSwitch{
 		{"blobs", &t.Blobs}, {"firm-bids", &t.FirmBids}, {"roots", &t.Roots}, {"deltas", &t.Deltas}, {"transactions", &t.Transactions}, {"replacing", &t.Replacing},
-		{"pessimistic", &t.Pessimistic},
+		{"pessimistic", &t.Pessimistic}, {"void", &t.Void},
 	}
 }
 
