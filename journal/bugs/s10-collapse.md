@@ -110,3 +110,15 @@ The first used to have one scheduler hear of two bids. It now has every region's
 **Cost.** For those 30 s a large bid waits up to 750 ms for its turn, a dated header waits for pulls to bring its proof, and some nodes get an envelope from the chain before their own relay sends it.
 
 **Still open.** The best bid can wait 2.8 s while the cores stay full: `TestTheBestBidIsGrantedInTimeThoughTheCoresStayFull`. Each block was published within 700 ms, but some relays answered their proposer after the second.
+
+### What the turns broke
+
+A tester (a model) throttled three regions once, for 1.5 s, and found the first two in the 30 s that followed. The table above is from before these fixes.
+
+| Regression | Fix |
+|---|---|
+| A stuck relay took every turn of its region, and its neighbour's only bid was refused | The neighbours of a stuck relay keep no turn |
+| A builder that kept lowering its bid left the auction empty for 21 of 30 requests | A lowered or urgent bid keeps no turn, unless the backlog is over 200 ms |
+| On a busy host, any queue at all made small bids wait up to 2.8 s in S1's case | Turns go by for four backlogs a MiB of the usual bid |
+
+`TestABidThatAnAuctionMayNeedKeepsNoTurn` and `TestAShortQueueCostsNoTurn` failed without them.

@@ -122,3 +122,29 @@ func TestASchedulerThatIsNoLongerUsedStopsLending(t *testing.T) {
 	r.ship(1, 2, 1000)
 	assert.Equal(t, 1, loansInSwings())
 }
+
+func TestABidThatAnAuctionMayNeedKeepsNoTurn(t *testing.T) {
+	for lull := time.Second; lull < 2*time.Second; lull += 37 * ms {
+		r := afterAnOverload(0)
+		r.wait(lull)
+		r.hear(2, &message.Want{Key: onSale, Rank: rank(1, 1), Urgent: true})
+		assert.NotEmpty(t, r.granted(), "an urgent bid")
+		r.hear(2, &message.Sent{Key: onSale, Rank: rank(9, 1), Replaceable: true, Done: true})
+		r.wait(uploadHold)
+		r.hear(2, &message.Want{Key: onSale, Rank: rank(8, 1)})
+		assert.NotEmpty(t, r.granted(), "a lowered bid")
+
+		r = afterAnOverload(0)
+		r.wait(lull)
+		r.ship(1, 200, largeBid)
+		r.wait(stuckAfter)
+		assert.Zero(t, r.untilGranted(false), "a stuck relay's neighbour")
+	}
+}
+
+func TestAShortQueueCostsNoTurn(t *testing.T) {
+	r := afterAnOverload(0)
+	r.allLateBy(3 * ms)
+	assert.Positive(t, r.Peers.Queueing())
+	assert.LessOrEqual(t, r.untilGranted(false), time.Second)
+}

@@ -8,7 +8,7 @@ import (
 // A queue shows only after the bids that cause it have left, so regions that each waited for a lull would all send in
 // the same one. While the network is short of CPU they take turns by network time instead, with one large bid a turn.
 const (
-	// A region lets turns go by while there is a queue, but takes one in so many, since the cause may be other work.
+	// A region lets turns go by while there is a long queue, but takes one in so many, since the cause may be other work.
 	turnsPerGrant = 3
 	// rotaCycle leaves a bid that waits for all of those the time to be granted.
 	rotaCycle = waitLimit * 5 / 6 / turnsPerGrant
@@ -27,12 +27,18 @@ func (fs *flights) nextTurn() time.Duration {
 	}
 	turn := rotaCycle / time.Duration(fs.Roster.Regions())
 	into := ((fs.NetworkTime-turn*time.Duration(fs.Self.Region))%rotaCycle + rotaCycle) % rotaCycle
-	rest := turn
-	if fs.Peers.Queueing() > 0 {
-		rest = turnsPerGrant*rotaCycle - rotaCycle/2
-	}
+	drained := 2 * fs.Peers.Backlog() * time.Duration(max(fs.usualBytes, windowBytes/2)) / windowBytes
+	rest := min(max(turn, drained), turnsPerGrant*rotaCycle-rotaCycle/2)
 	if into < turn/2 && fs.Now >= fs.launchedAt+rest {
 		return fs.Now
 	}
 	return fs.Now - into + rotaCycle
+}
+
+// keepsNoTurn reports whether a bid replaces one that is about to go, which could leave its auction with none. It still waits out a long queue.
+func (fs *flights) keepsNoTurn(w *want) bool {
+	lowered := func(f *flight) bool {
+		return f.replaceable && f.key == w.Key && f.rank.Builder == w.Rank.Builder && f.rank.Beats(&w.Rank)
+	}
+	return fs.Peers.Backlog() < uploadHold && (w.Urgent || slices.ContainsFunc(fs.list, lowered))
 }
