@@ -113,12 +113,11 @@ func TestAGatewayFindsABeatenBidsRootAndUploadsNothing(t *testing.T) {
 	})
 }
 
-// It would take a run of any other answer for a stall, and checks the root itself.
-func TestOnlyAnEarlierGatewayIsToldOutbidOfAnUnreadBid(t *testing.T) {
+func TestNotEvenAnEarlierGatewayIsToldOutbidOfAnUnreadBid(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := startRelay(t, networkIn(eth.Electra))
 		r.refuseWith(auction.UnneededOn(auction.Hash{9}))
-		for isGateway, want := range map[bool]string{true: "outbid on 0x09", false: "not_needed on 0x09"} {
+		for _, isGateway := range []bool{true, false} {
 			var heard overheard
 			dialer := builder.Dialer{EndOnNewTerms: isGateway, Receipts: isGateway, DialContext: func(ctx context.Context, network, address string) (_ net.Conn, err error) {
 				heard.Conn, err = bubble.Dial(ctx, network, address)
@@ -129,7 +128,7 @@ func TestOnlyAnEarlierGatewayIsToldOutbidOfAnUnreadBid(t *testing.T) {
 			_, err = client.Submit(t.Context(), smallBid(r.network).SSZ())
 			require.NoError(t, err)
 			synctest.Wait()
-			require.Contains(t, string(heard.bytes), want)
+			require.Contains(t, string(heard.bytes), "not_needed on 0x09")
 			require.NoError(t, client.Close())
 		}
 	})

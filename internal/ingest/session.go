@@ -36,9 +36,8 @@ type session struct {
 	network  uint64
 	listed   bool
 	receipts bool
-	// findsRoots is set if the client can be asked for a bid's root, and checksOutbid if it is a gateway of v0.6.0. That
-	// looks for the root only after outbid, and takes a run of not_needed for a stall.
-	findsRoots, checksOutbid bool
+	// findsRoots is set if the client can be asked for a bid's root.
+	findsRoots bool
 	// replacing is set if its welcome let bids have a sequence.
 	replacing bool
 	// onConsent is set if the client may make bids firm because its welcome said so, as a gateway does.
@@ -95,7 +94,7 @@ func (a *API) openStream(w http.ResponseWriter, r *http.Request) error {
 
 func (s *session) run(ctx context.Context, hello stream.Hello) error {
 	s.conn.LimitBacklog(s.share.backlog)
-	s.receipts, s.findsRoots, s.checksOutbid = hello.Receipts, hello.FindsRoots, hello.Receipts && hello.EndOnNewTerms && !hello.FindsRoots
+	s.receipts, s.findsRoots = hello.Receipts, hello.FindsRoots
 	if hello.WatchTop {
 		go func() {
 			// A stream that has not agreed to be ended may have bids on it, and its client does not reconnect.
@@ -229,8 +228,6 @@ func (s *session) answer(id uint64, success auction.Code, err error) {
 	}
 	if _, named := (*auction.Refusal)(&answer).BeatenOn(); answer.Code == auction.Outbid && !named {
 		answer.Detail = "" // Nearly every answer is this one, and the code says it all.
-	} else if named && s.checksOutbid {
-		answer.Code = auction.Outbid
 	}
 	s.send(answer.Record(id))
 }
