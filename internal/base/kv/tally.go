@@ -11,7 +11,7 @@ import (
 
 // Pebble takes damage in its newest log for a write that a crash cut short, and drops all that follows without a word.
 // So commits are counted twice under this name: in a key, and then in a file. A file that is ahead proves a loss.
-// One that is behind raises no false alarm, so only SyncTally syncs it.
+// It is synced too, or a loss of power would hide damage to the last commits.
 const tallyName = "tally"
 
 // CommitTallied is a synced Commit whose loss would count as damage. Only the work of a Write may call it, and one at a time.
@@ -29,15 +29,6 @@ func (d *DB) CommitTallied(fill func(*pebble.Batch) error) error {
 		d.writeTally()
 	}
 	return err
-}
-
-// SyncTally makes the count so far outlast a loss of power. It is for the same callers as CommitTallied.
-func (d *DB) SyncTally() error {
-	file, err := d.files.OpenReadWrite(d.files.PathJoin(d.config.Dir, tallyName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.SyncData(), file.Close(), SyncDir(d.files, d.config.Dir))
 }
 
 // lostCommits reports whether a database that has just been opened has fewer commits than were synced.
@@ -61,12 +52,16 @@ func (d *DB) readNote(name string) []byte {
 	return note
 }
 
-// writeNote overwrites a small file beside the database, and does not sync it.
+// writeNote overwrites a small file beside the database.
 func (d *DB) writeNote(name string, note []byte) {
 	file, err := d.files.OpenReadWrite(d.files.PathJoin(d.config.Dir, name), vfs.WriteCategoryUnspecified)
 	if err == nil {
+		before, unknown := file.Stat()
+		isNew := unknown != nil || before.Size() == 0
 		_, err = file.WriteAt(note, 0)
-		err = errors.Join(err, file.Close())
+		if err = errors.Join(err, file.SyncData(), file.Close()); isNew {
+			err = errors.Join(err, SyncDir(d.files, d.config.Dir))
+		}
 	}
 	if err != nil {
 		d.log.Debug("cannot count a write", "file", name, "error", err)

@@ -73,6 +73,28 @@ func playSeeds(t *testing.T, at level.Level) {
 	}
 }
 
+func TestAVoterThatWasAwayVouchesForNoSlotThatExpiredJustBeforeAWipe(t *testing.T) {
+	bubble.Run(t, "three voters", func(t *testing.T) {
+		w := newWorld(t, 6, level.Newest) // with no archive or traces
+		wiped, other, away := w.voters[0], w.voters[1], w.voters[2]
+		away.stop()
+		w.trade(2)
+		slot := w.sold - 1
+		for wiped.store.ExpiredBelow() <= slot || other.store.ExpiredBelow() <= slot {
+			time.Sleep(time.Millisecond)
+		}
+		wiped.stop()
+		other.stop()
+		w.retention, wiped.folder = 60*slotTime, w.newFolder()
+		for _, v := range w.voters {
+			v.start(v != wiped)
+		}
+		w.overdue = slot + 2
+		w.settle()
+		w.checkList(slot, true)
+	})
+}
+
 func newWorld(t *testing.T, seed uint64, at level.Level) *world {
 	var members []roster.Member
 	for id, region := range [][]roster.Region{{0, 1, 2}, {0, 1, 2, 3, 4}, {0, 0, 0, 1, 2}}[seed%3] {

@@ -54,5 +54,8 @@ func (p *process) recall(e delivery.Recall) {
 func (p *process) recordPerhaps(e delivery.PerhapsDelivered) {
 	b := p.world.ledger.find(e.Bid)
 	p.world.logf("%v records that %v was perhaps sold", p, b)
+	if signed := p.world.ledger.released[turnOf(b.Key)]; signed == nil || signed.BlockHash != b.Rank.BlockHash || !signed.broadcast && !signed.swallowed || signed.invalid {
+		p.world.violate(Recorded, "%v supposes that %v was sold, which was not published", p, b)
+	}
 	p.disk.perhapsSold = append(p.disk.perhapsSold, b)
 }

@@ -3,9 +3,11 @@ package repairer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -17,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -256,4 +259,23 @@ func TestAVoterNotesALapseOnlyOfBidsThatItCouldNotPassOn(t *testing.T) {
 			require.Equal(t, lapsed, c.relays[0].disk.Bookmark(store.Lapsed))
 		})
 	}
+}
+
+func TestABidThatWaitsIsRepairedBesideVotersOfV060(t *testing.T) {
+	var breach error
+	synctest.Test(t, func(t *testing.T) {
+		c, b := (&cluster{t: t, level: level.First}).fill(0), storetest.NewBuilder(1).Block(10)
+		for _, r := range c.relays[:2] {
+			r.actAsEarlier()
+			r.disk.Disown(50)
+		}
+		require.NoError(t, c.relays[2].disk.Put(b.Bid, b.Payload, noon))
+		c.relays[2].retain(t, &fullShelf{Shelf: archive.Folder(t.TempDir())})
+		require.NoError(t, c.relays[0].Doubt())
+		time.Sleep(20 * time.Second)
+		if !slices.ContainsFunc(c.relays[:2], func(r *relay) bool { return len(r.disk.Lacks([]auction.Ref{b.Ref()})) == 0 }) {
+			breach = errors.New("a bid that no archive has is on one disk")
+		}
+	})
+	knownbug.Expect(t, "A14", breach)
 }

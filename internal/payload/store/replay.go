@@ -140,7 +140,7 @@ func (s *Store) checkpoint() error {
 		if len(s.unsealed) > 0 {
 			return nil // the index was reopened meanwhile, and has replayed them
 		}
-		if err := s.failOn(errors.Join(s.index.SyncTally(), s.ends.forget(packs))); err != nil {
+		if err := s.failOn(s.ends.forget(packs)); err != nil {
 			return err
 		} else if err := s.failOn(s.files.seal(packs)); err != nil {
 			return err

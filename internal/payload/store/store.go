@@ -201,7 +201,7 @@ func (s *Store) lastCheckpoint() error {
 		return err
 	}
 	return s.index.Write(func(*pebble.DB) error {
-		return errors.Join(s.index.SyncTally(), s.ends.save(func(of map[uint64]uint32) { clear(of) }))
+		return s.ends.save(func(of map[uint64]uint32) { clear(of) })
 	})
 }
 
