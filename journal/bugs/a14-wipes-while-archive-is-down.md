@@ -23,3 +23,5 @@ At level 6 each voter polls once a second. While most regions are on v0.6.0, one
 
 With two of three voters on v0.6.0 and the archive down, wipes in turn lost 18 of 24 bids on running relays before this, and none after.
 A tester then lost 4 of 6: v0.6.0 also declines the slot at which it waits itself, and the first rule took that for skew. `REPAIR` now also counts such voters getting no further for two slots.
+
+**What is left.** Those bids stay short of copies until the archive is back or the voters are upgraded. `TestABidThatWaitsIsRepairedBesideVotersOfV060` is expected to fail.

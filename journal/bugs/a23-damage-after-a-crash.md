@@ -25,4 +25,5 @@ A loss of power between the two syncs can make a voter doubt itself for nothing.
 **A regression.** A tester found that a run of v0.6.0 left the ends stale, so a sound folder doubted itself. A clean stop now clears them, and a start also looks among the sealed packs (`TestARunOfV060IsNotTakenForALoss`).
 The doubt remains if the relay was killed, and v0.6.0 has deleted those packs since.
 
-The same tester lost 6 bids to a power cut and a flipped bit in the index's log, as the tally was never synced. It now is, before any end is forgotten.
+The same tester lost 6 bids to a power cut and a flipped bit in the index's log, as the tally was never synced. Every database's now is (`TestALogThatLosesItsEndAfterAPowerCutCountsAsDamage`).
+A write to a table therefore waits for two syncs in turn. That was not timed.

@@ -80,6 +80,10 @@ func TestAVoterThatWasAwayVouchesForNoSlotThatExpiredJustBeforeAWipe(t *testing.
 		away.stop()
 		w.trade(2)
 		slot := w.sold - 1
+		for _, v := range w.up() { // so that neither can look at what the other has deleted
+			v.hearsOnlyRepair.Store(true)
+			w.links.Ports[v.id].Down.Store(true)
+		}
 		for wiped.store.ExpiredBelow() <= slot || other.store.ExpiredBelow() <= slot {
 			time.Sleep(time.Millisecond)
 		}

@@ -49,12 +49,13 @@ func (w *world) copyOf(from folder) folder {
 
 // voter has the parts of a relay that keep old bids, joined as package relay joins them.
 type voter struct {
-	world          *world
-	id             roster.RelayID
-	folder, backup folder
-	full           atomic.Bool
-	shelf          shelf
-	receive        atomic.Pointer[func(roster.RelayID, []byte)]
+	world           *world
+	id              roster.RelayID
+	folder, backup  folder
+	full            atomic.Bool
+	hearsOnlyRepair atomic.Bool
+	shelf           shelf
+	receive         atomic.Pointer[func(roster.RelayID, []byte)]
 
 	store    *store.Store
 	repairer *repairer.Repairer
@@ -95,7 +96,7 @@ func (v *voter) Handle(_ transport.Channel, handler func(roster.RelayID, []byte)
 
 func (v *voter) Send(to roster.RelayID, _ transport.Channel, msg []byte) {
 	time.AfterFunc(40*time.Millisecond, func() {
-		if !v.world.links.Ports[to].Down.Load() {
+		if !v.world.links.Ports[to].Down.Load() || v.world.voters[to].hearsOnlyRepair.Load() {
 			(*v.world.voters[to].receive.Load())(v.id, msg)
 		}
 	})
@@ -149,6 +150,7 @@ func (v *voter) start(intact bool) {
 	v.store, v.repairer, v.ledger, v.tables = bids, repairs, rows, tables
 	v.stop = func() {
 		v.stop = nil
+		v.hearsOnlyRepair.Store(false)
 		w.links.Ports[v.id].Down.Store(true)
 		cancel()
 		running.Wait()
