@@ -2,8 +2,10 @@ package gateway_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -114,10 +117,11 @@ func TestAGatewayFindsABeatenBidsRootAndUploadsNothing(t *testing.T) {
 }
 
 func TestNotEvenAnEarlierGatewayIsToldOutbidOfAnUnreadBid(t *testing.T) {
+	var said string
 	bubble.Test(t, func(t *testing.T) {
 		r := startRelay(t, networkIn(eth.Electra))
 		r.refuseWith(auction.UnneededOn(auction.Hash{9}))
-		for _, isGateway := range []bool{true, false} {
+		for _, isGateway := range []bool{false, true} {
 			var heard overheard
 			dialer := builder.Dialer{EndOnNewTerms: isGateway, Receipts: isGateway, DialContext: func(ctx context.Context, network, address string) (_ net.Conn, err error) {
 				heard.Conn, err = bubble.Dial(ctx, network, address)
@@ -128,9 +132,17 @@ func TestNotEvenAnEarlierGatewayIsToldOutbidOfAnUnreadBid(t *testing.T) {
 			_, err = client.Submit(t.Context(), smallBid(r.network).SSZ())
 			require.NoError(t, err)
 			synctest.Wait()
-			require.Contains(t, string(heard.bytes), "not_needed on 0x09")
+			said = string(heard.bytes)
+			require.Contains(t, said, "not_needed on 0x09")
 			require.NoError(t, client.Close())
 		}
+	})
+	t.Run("and it takes the answer for a sign of life", func(t *testing.T) {
+		var breach error
+		if !strings.Contains(said, "outbid") {
+			breach = errors.New("of a beaten bid's answers, a v0.6.0 gateway counts only outbid")
+		}
+		knownbug.Expect(t, "L19", breach)
 	})
 }
 

@@ -9,9 +9,9 @@
 **Fix.** No stream is asked for a beaten payload. A gateway has the body, so the relay asks it which of some roots fits. The relay still gives the answer, so the verdict agrees with it.
 The case now uploads 1 MB, and the best is saved in 0.91 to 0.93 s. The standard endpoint still reads 4 MiB of such bodies a second, as it would take that much off the wire anyway.
 
-**Gateways of v0.6.0.** These take a run of `not_needed` for a stall. Under 50 beaten bids a second, one blamed a healthy relay at 31 of 40 looks, was not ready at 13, and sent 12 of 20 bids to a second relay.
-Beside v0.6.0's relays those were 1, 0 and 1. So a relay gives such a gateway that release's answer, `outbid` with the root. Its builder has C7 until the gateway is upgraded.
+Gateways of v0.6.0 cannot be asked, and [take the answer badly](l19-old-gateway-sees-stalls.md).
 
 **Cost.** Any other stream client gets `not_needed` for every beaten bid that names no root. A gateway spends up to a tenth of a core for each relay that asks.
 
-**Tests.** `TestABeatenBidIsNeverUploaded` fails without the fix. `TestAGatewayFindsABeatenBidsRootAndUploadsNothing` and `TestOnlyAnEarlierGatewayIsToldOutbidOfAnUnreadBid` cover the rest.
+**Tests.** `TestABeatenBidIsNeverUploaded` fails without the fix. `TestAGatewayFindsABeatenBidsRootAndUploadsNothing` covers the question.
+A tester (a model) then saw the Go client produce a payload for each question (`TestAClientThatFindsRootsProducesEachPayloadOnce`).

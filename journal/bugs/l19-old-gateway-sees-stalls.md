@@ -1,0 +1,12 @@
+# L19: a v0.6.0 gateway takes an upgraded relay for stalled
+
+**Open.** Found by a developer (a model), on running relays and gateways of both releases.
+
+**How it showed.** Under 50 beaten bids a second with no root, the gateway blamed a healthy relay at 24 of 40 looks, was not ready at 8, and sent 11 of 20 bids to a second relay.
+Beside v0.6.0's relays those were 1, 0 and 1. Every answer was true, and the next best bid was saved in 49 ms. A new gateway beside old relays had no such trouble.
+
+**Cause.** That gateway counts only `saved` and `outbid` as signs of life, and an unread bid now gets [`not_needed`](c7-false-outbid.md).
+
+**Failed attempt.** A relay told such a gateway `outbid` with the root, as v0.6.0 did. Its status was then right at all 40 looks. But a tester (a model) saw it call 16 to 19 of 25 bids on another root `outbid`, which is worse, so that was undone.
+
+**Tests.** `TestNotEvenAnEarlierGatewayIsToldOutbidOfAnUnreadBid` keeps the answer true, and its last part is expected to fail.
