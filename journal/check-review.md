@@ -566,3 +566,50 @@ No new test asserts nothing. The expected failures for A23, R13, S7, Y5, Y8 and 
 
 Since that reading, what is left of A14, X11, K22, N20, X8, A20 and C7 is listed again, each with an expected failure. `nobodyMaySell` needs a story's word, and P7 names the passing over.
 Some seeds play level 6, the soak requires that no task is left, and `lopsided_test.go` excuses only the two refusals of an old date. Their number has no bound. The TCP burst [has a test again](bugs/c7-false-outbid.md).
+
+## The changes since fcca30ec
+
+A second reader (a model) read the changed and new tests, checkers, rigs, promises and known issues up to 7c3378df, and the changed copies of the testers' cases. The findings come from reading unless they name a run. Runs with a changed test used a scratch copy.
+
+### Weaker at 7c3378df
+
+| Change | Finding | What would restore it |
+|---|---|---|
+| X12 has moved to "Limits" | The proof covers a replay that arrives first. One that comes up to 100 ms after the request, or before a quorum has stored that, works too. A run took a cap that was 50 ms late, and the tests try only 200 ms. The row and the README leave this out | Allow no slack at the relay that took the request, and list the rest as open |
+| `TestFaults` has an eleventh slot | It has no fault, and its bidding ends early. The first ten had to test every promise, and now need only break none. So a calm slot alone can test that settled answers agree | Require the first ten to test every promise that needs no settled round |
+| The devnet lowers its relays' priority | This changed the rig of a fault test that was failing. It applies with over three relays to a core, so not to `TestFaults` in CI. S10's "about 1%" is one run under it, with 5 of 472 refused and 18 refused or slow | Measure S10 without it, or give no figure |
+| P4's condition for Grandine | A header is now served with one Grandine node, one sound one and one that is down. One failure after it can then cost a v1 payload | The earlier rule. This part is now listed as a trade-off, and not as a limit |
+| `TestARequestWithNoDateIsServedAsAPledgeFails` | It forbids one refusal's words. Any other refusal passes, and so does a run that asks nothing | Require a header |
+| `TestARefusedReplacementEndsOnlyABidThatItLowers` | It has lost its cases of 10 and 200, so it no longer tries a refused raise | The case of 200 |
+| The replacement for the control of the case `known-6` | That control passed, and now fails, as its row has no `value`. The replacement accepts such a row | Nothing. T11 lists this |
+| The case of an old gateway beside new relays | Over TCP only its three checks of bids and answers now count. Its check of the gateway's status is left to L19 | A fix of L19 |
+
+L19's expected failure cannot pass, since the test around it requires the opposite answer. It has no gateway of v0.6.0, so it shows the bug's cause and not the bug.
+
+### Weaker, and since restored
+
+| Change | What was done |
+|---|---|
+| A14 left the known issues, though voters on v0.6.0 still decline waiting bids and old traces | It is listed again, with an expected failure |
+| T11 left them, though rows lacked `value`, even for some blocks that were bid once | It is listed again. The simulator demands a value for a block that was bid once |
+| C7 left them, though a v0.6.0 gateway was told `outbid` of an unread bid | No gateway is told that now. L19 is the cost |
+| No checker judged a row with `sale_inferred` | The simulator does. In a run of `TestFixedSeeds` and the stories, all 228 were of published blocks. X11 says that one may be another relay's sale |
+| A20's test was replaced by two that each show half. Run again, it still gets the empty list, but it deletes bids as no relay does | A test in `internal/lab/aging` goes from the expiry through the wipe to the list |
+
+### As strict or stricter
+
+| Change | Finding |
+|---|---|
+| A23's test, the check of a sure value, `lopsided_test.go`, the soak, the seeds at level 6, the load's `asOutbid`, and the TCP burst | Stricter |
+| `nobodyMaySell` | Narrower than at fcca30ec. It needs a story's word, or the builder's invalid block in the slot before, which P7's conditions name |
+| Y8 has left the known issues | Its old test was run, and no longer shows the bug |
+| `TestRegionsTakeTurnsJustAfterAnOverload` | The old one still shows its breach when run, since it demanded one particular cure. The new one demands the same 100 ms between regions, at 28 phases. S10 stays listed |
+| `TestTheMoreIsInFlightTheLongerABidWaitsUnlessItStaysOnTop` | The old one fails only because a neighbour now waits 600 ms and not 1.5 s, which is Y12's fix |
+| `TestWaitingPutsShareSyncs` | Eight syncs are the same four groups |
+| `TestMendingDoesNotCountOnASilentDisk` | The old one fails only because more lists now count as frail |
+| The test of the index's log | It has a crash in place of a clean stop. The earlier form passes too |
+| Two end-to-end tests send their cap first | They assert as much, and the changelog has the new order |
+| The largest block's test runs alone under the race detector | Its load and assertions are the same |
+| The mutants, the wordings of a 202, and the browser's `logs=` | Each follows the changed code. `logs=` excuses one message in one new test |
+| The expected failures for K22, N20, X8, X11, Y2 and Y6 | Each was run, and shows its bug |
+| The other copies of the testers' cases | The case of levels has 7 and 8 for 6 and 7. `grandine-forgotten` has a mute node, as before. The history's checker accepts `not_needed` for a firm bid only if a better, valid one is on the root that it names |
