@@ -85,7 +85,7 @@ The first ten slots are unchanged. The test judges them again without the eleven
 
 `SCHED_BATCH` for the relays gained nothing in one run. The lower priority alone, and with no pushes, still failed: 11 and 7 of about 405 headers were slow, where 5 may be.
 
-**What is left.** With all four changes, four of seven runs passed, at load averages of 35 to 50. The other three had 8, 8 and 26 of about 470 headers refused or slow. Each had a settled round, and every restarted relay served in time.
+**What is left.** With all four changes, four of eight runs passed, at load averages of 35 or more. The other four had 8, 8, 9 and 26 of about 470 headers refused or slow. Each had a settled round, and every restarted relay served in time.
 The same work took from 50 to 62 s of user CPU as the host's speed varied. A burst takes over four fifths of both cores there, and its profile is flat.
 
 ## Two failures under the race detector

@@ -93,7 +93,7 @@ A count of messages by kind showed three things that the profiles had not.
 |---|---|
 | Pushed words were up to half of all messages. They stopped at each queue, and came back in each lull | The network counts as short of CPU for 30 s after a queue of 40 ms, and no words are pushed meanwhile |
 | Regions sent up to 11 copies in half a second, and then one or two | Meanwhile they take turns by network time, with one large bid a turn (`admission/rota.go`). That needs no message, and replaces the rest |
-| A delivery was 15 deliveries at once, since every voter publishes an envelope | Meanwhile a voter that only saw the block on the chain leaves it for 500 ms to each able voter before it in its region |
+| A delivery was 15 deliveries at once, since every voter publishes an envelope | Meanwhile a voter that only saw the block on the chain leaves it for 500 ms to each able voter before it in its region. **Undone**, since a tester showed that it broke P4 |
 
 These are single runs of the case with 15 relays on two cores, on a host whose load average was about 50. The relays had [a lower priority than the links](../two-cores.md#four-more-causes) in each.
 
@@ -104,10 +104,10 @@ These are single runs of the case with 15 relays on two cores, on a host whose l
 | The same, under a profiler | 2 | 22 of 482 | 61 | 1,567 ms, and 8 of 19 late |
 | All three changes | 2 | 5 of 472 | 18 | 1,652 ms, and 3 of 17 late |
 
-**Tests.** `TestRegionsTakeTurnsJustAfterAnOverload`, `TestWordsAreNotPushedInTheBurstAfterOneThatFilledTheCores` and `TestVotersThatAreShortOfCPUTakeUpABlockOneAfterAnother`.
+**Tests.** `TestRegionsTakeTurnsJustAfterAnOverload` and `TestWordsAreNotPushedInTheBurstAfterOneThatFilledTheCores`.
 The first used to have one scheduler hear of two bids. It now has every region's scheduler, at each phase of the turns, with the same 100 ms between grants.
 
-**Cost.** For those 30 s a large bid waits up to 750 ms for its turn, a dated header waits for pulls to bring its proof, and some nodes get an envelope from the chain before their own relay sends it.
+**Cost.** For those 30 s a large bid waits up to 750 ms for its turn, and a dated header waits for pulls to bring its proof.
 
 **Still open.** The best bid can wait 2.8 s while the cores stay full: `TestTheBestBidIsGrantedInTimeThoughTheCoresStayFull`. Each block was published within 700 ms, but some relays answered their proposer after the second.
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
@@ -20,8 +19,6 @@ const (
 	standby = 300 * time.Millisecond
 	// unclaimedStandby is how long it waits to hear that anybody else has the block at all.
 	unclaimedStandby = 100 * time.Millisecond
-	// seatGap is how long a voter that is short of CPU leaves a block to each that comes before it in its region.
-	seatGap = auction.DeliveryTime / 2
 )
 
 // Sighting is the block that a beacon node has on its chain for a slot.
@@ -37,8 +34,6 @@ type Sighting struct {
 	Enveloped bool
 	// Everywhere is set, before Gloas, if each of the relay's working nodes has shown it.
 	Everywhere bool
-
-	followAt time.Duration
 }
 
 // Sighted takes one node's answer to a Look.
@@ -50,27 +45,12 @@ func (d *Deliverer) Sighted(news Sighting) {
 		}
 		known.Supported, known.Everywhere = known.Supported || news.Supported, known.Everywhere || news.Everywhere
 	} else if len(s.sightings) < maxBlocksPerTurn {
-		news.followAt = d.Now + d.waitForNeighbours(news.Slot)
 		s.sightings = append(s.sightings, news)
 	}
-	if known := s.sighting(news.Root); known != nil && known.Block != nil && d.Now >= known.followAt && d.awaitsEnvelope(news.Slot) && d.isWorthATry(known.Block, news.Enveloped) {
+	if known := s.sighting(news.Root); known != nil && known.Block != nil && d.awaitsEnvelope(news.Slot) && d.isWorthATry(known.Block, news.Enveloped) {
 		d.follow(*known.Block)
 	}
 	d.Tick()
-}
-
-// waitForNeighbours keeps every voter's copy of an envelope from holding up the first. It ends while the block can still be released in time.
-func (d *Deliverer) waitForNeighbours(slot auction.Slot) (wait time.Duration) {
-	if !d.Self.Voter || !d.Peers.ShortOfCPU(d.Now) {
-		return 0
-	}
-	voters := d.Roster.Voters(d.Self.Region)
-	for _, id := range voters[:slices.Index(voters, d.Self.ID)] {
-		if d.Peers.Able(id, message.Publishes|message.SignsEnvelopes, d.Now) {
-			wait += seatGap
-		}
-	}
-	return min(wait, d.lateAt(slot)-d.NetworkTime-2*lookEvery)
 }
 
 // isDischarged reports whether this relay has no more to do for a turn's envelope.
