@@ -209,10 +209,19 @@ func TestARequestWithNoDateIsServedAsAPledgeFails(t *testing.T) {
 	n.pledge(t, chain.InvalidExtraData, func(parent *chain.Parent, _ ethtest.Header, verdict func() answer) bool {
 		answered := make(chan answer, 1)
 		go func() { answered <- verdict() }()
-		for len(answered) == 0 {
-			require.NotContains(t, string(n.call(t, usEast, headerPath(parent), sszType, nil).body), "no longer covers it")
-			time.Sleep(2 * time.Millisecond)
+		nextBest := false
+		for over := false; !over; time.Sleep(2 * time.Millisecond) {
+			over = len(answered) > 0
+			got := n.call(t, usEast, headerPath(parent), sszType, nil)
+			if got.status != http.StatusOK { // a busy machine can leave a relay stale, or miss the slot
+				require.Regexp(t, `"(unavailable|too_late)"`, string(got.body))
+				require.NotContains(t, string(got.body), "no longer covers it")
+				continue
+			}
+			header, err := ethtest.ParseHeader(got.body, true)
+			require.NoError(t, err)
+			nextBest = nextBest || header.Value() == auction.Wei(100)
 		}
-		return true
+		return nextBest
 	})
 }

@@ -18,13 +18,16 @@ The relays get the same bytes at the same times, so they take both caps or neith
 Refusing every cap near its slot does not help either. A true cap shows the auth too, an epoch ahead, and the same reader can get another value in before that. Only a signature on the cap, or HTTPS, stops such a reader.
 A token for caps would refuse every client that follows the spec, and would cross the same link.
 
+**What that proof leaves out.** A replay is also taken for about 100 ms after the request, or for as long as the request's write takes. For a slot after the next, it is taken until the relay has heard of that write.
+Relays' clocks may differ by 100 ms, so less slack would refuse true caps. A relay could be exact about its own requests, but a replay would go to another.
+
 **Failed attempts.**
 
 - The first fix offered "no cap" as a rival in the cap's own choice. A tester (a model) saw it beat a true cap that had been sent 50 ms earlier, once in 27 tries, and v0.6.0 read it as a cap of zero.
   The request now has an entry of its own, which needs no level, and a cap is judged by when it reached the machine.
 - It also heeded only requests for the slot's own start, so an earlier one could still be replayed.
 
-**Tests.** `TestAFirstCapIsJudgedByWhenItArrivedAndNotByWhenItIsWritten`, `TestARelayThatMissedTheRequestForABidRefusesALaterCap`, and on running relays `TestTheAuthOfARequestForABidSetsNoCapAfterwards`. `TestACapIsSignedByItsProposer` is expected to fail.
+**Tests.** `TestAFirstCapIsJudgedByWhenItArrivedAndNotByWhenItIsWritten`, `TestARelayThatMissedTheRequestForABidRefusesALaterCap`, and on running relays `TestTheAuthOfARequestForABidSetsNoCapAfterwards`. `TestACapIsSignedByItsProposer` and `TestACapJustAfterTheRequestForABidIsRefused` are expected to fail.
 Two end-to-end tests asked for a bid and then sent a first cap. They now send it first, or in the next slot.
 
 **Cost.** Such a client loses its cap, which v0.6.0 took and still takes. A first cap for this slot or the next waits for one more round trip. A slot with no cap costs one choice by a quorum, for which no answer waits.

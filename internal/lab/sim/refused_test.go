@@ -10,7 +10,7 @@ import (
 )
 
 func TestARefusedReplacementEndsOnlyABidThatItLowers(t *testing.T) {
-	for wei, ends := range map[uint64]bool{99: true, 100: false} {
+	for wei, ends := range map[uint64]bool{10: true, 99: true, 100: false, 200: false} {
 		tellInSlotsOf(t, 12*time.Second, func(s story) {
 			key := s.open(1)
 			floor, winner := s.save(key, 50, euWest), s.store(key, 100, 2, s.follower(usEast))

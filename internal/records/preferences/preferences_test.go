@@ -1,6 +1,7 @@
 package preferences
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
@@ -76,6 +78,17 @@ func TestAFirstCapIsJudgedByWhenItArrivedAndNotByWhenItIsWritten(t *testing.T) {
 	require.NoError(t, tables[0].SetPaymentCap(t.Context(), 5, validator, 7, asked.Add(-50*time.Millisecond)))
 	require.NoError(t, tables[5].SetPaymentCap(t.Context(), 5, validator, 9, asked.Add(time.Second)))
 	requireCap(t, tables, 7)
+}
+
+func TestACapJustAfterTheRequestForABidIsRefused(t *testing.T) {
+	_, tables := openAll(t)
+	asked := time.Now()
+	require.NoError(t, tables[4].ClosePaymentCap(t.Context(), 5, validator, asked))
+	var breach error
+	if tables[5].SetPaymentCap(t.Context(), 5, validator, 9, asked.Add(clockSlack/2)) == nil {
+		breach = errors.New("a cap that came 50 ms after the request was taken")
+	}
+	knownbug.Expect(t, "X12", breach)
 }
 
 func TestARelayThatMissedTheRequestForABidRefusesALaterCap(t *testing.T) {
