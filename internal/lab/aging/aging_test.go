@@ -87,6 +87,7 @@ func TestAVoterThatWasAwayVouchesForNoSlotThatExpiredJustBeforeAWipe(t *testing.
 		for wiped.store.ExpiredBelow() <= slot || other.store.ExpiredBelow() <= slot {
 			time.Sleep(time.Millisecond)
 		}
+		time.Sleep(2 * slotTime) // their rows go too
 		wiped.stop()
 		other.stop()
 		w.retention, wiped.folder = 60*slotTime, w.newFolder()
