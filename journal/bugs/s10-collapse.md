@@ -63,7 +63,7 @@ It costs a healthy network nothing that three alternating runs could show. `ospr
 
 ## What is left
 
-- Queues show only after bids have left. After each lull every region sends one, often the same one, and relays are stale for a second or two. They now [take turns](#regions-take-turns).
+- Queues show only after bids have left. After each lull every region sends one, often the same one, and relays are stale for a second or two. `TestRegionsTakeTurnsJustAfterAnOverload` is expected to fail.
 - Deliveries took up to 2.2 s, and 2.6 s with the last row's relays. When beacon nodes are slow, each relay that has the signed block sends the payload to every region.
 - In most of these runs the checker found one or two dates with two winners. In the five that were traced, one side of the split had read the request 171 to 501 ms after its date, which then binds no relay.
   The requests pass through the devnet's proxy, which was as short of CPU as the relays, and the checker cannot see that wait.
@@ -86,6 +86,8 @@ In the one history that was read, no bid for the next slot had left during a del
 **Wrong guesses.** I first blamed parity that grows with congestion. It was a sixth of the bulk packets. More patience for holders, going by timers alone, saved 55 and 12 bids where its control saved 57 and 5.
 
 ## Regions take turns
+
+**The turns were undone, with their tests.** Of these three changes only the first remains.
 
 A count of messages by kind showed three things that the profiles had not.
 
@@ -122,3 +124,6 @@ A tester (a model) throttled three regions once, for 1.5 s, and found the first 
 | On a busy host, any queue at all made small bids wait up to 2.8 s in S1's case | Turns go by for four backlogs a MiB of the usual bid |
 
 `TestABidThatAnAuctionMayNeedKeepsNoTurn` and `TestAShortQueueCostsNoTurn` failed without them.
+
+The tester then showed that each invalid block used up a turn, which left a slot unsold. That is worse than Y8, so the rest is back.
+A turn is too scarce to spend on a bid that has not been checked, and 30 s is too long to remember one stall. S10's case was not run with the first change alone.

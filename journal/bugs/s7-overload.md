@@ -86,7 +86,7 @@ It is now behind as soon as more listed builders' bids have new blobs in hand th
 
 ## With turns
 
-[Regions now take turns](s10-collapse.md#regions-take-turns) while the network is short of CPU. These are single runs of two slots of `private-blobs`, with five relays on two cores. Both were void, as the load ran 8 and 3 s late.
+[Turns for the regions](s10-collapse.md#regions-take-turns) were tried, and undone. These are single runs of two slots of `private-blobs`, with five relays on two cores. Both were void, as the load ran 8 and 3 s late.
 
 | Relays | Slots sold | Headers refused | Refused or over 200 ms | Final winners served everywhere |
 |---|---|---|---|---|

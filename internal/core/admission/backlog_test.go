@@ -11,7 +11,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // allLateBy has every voter's cores full, and this relay's timers so late.
@@ -49,8 +48,8 @@ func TestAFirstBidThatTurnsOutSmallEndsTheRest(t *testing.T) {
 	}
 }
 
-// afterAnOverload returns a scheduler whose large bids have filled every core, which are idle again.
-func afterAnOverload(region roster.Region) *relay {
+// Queues show only once the bids have left, so after each lull the regions together send more than the cores can take.
+func TestRegionsTakeTurnsJustAfterAnOverload(t *testing.T) {
 	r := newRelay()
 	for wei := range uint64(8) {
 		r.carry(1+wei, largeBid, 10*ms)
@@ -58,43 +57,30 @@ func afterAnOverload(region roster.Region) *relay {
 	r.allLateBy(20 * ms)
 	r.step(r.Tick)
 	r.lateBy(0)
-	r.Self.Region = region
-	return r
-}
-
-// Queues show only once the bids have left, so in a lull the regions together would send more than the cores can take.
-func TestRegionsTakeTurnsJustAfterAnOverload(t *testing.T) {
-	for lull := 2500 * ms; lull < 3500*ms; lull += 37 * ms {
-		var waits []time.Duration
-		for region := range roster.Region(3) {
-			r := afterAnOverload(region)
-			r.wait(lull)
-			assert.False(t, r.scheduler.lent)
-			waits = append(waits, r.untilGranted(false))
-		}
-		slices.Sort(waits)
-		assert.GreaterOrEqual(t, min(waits[1]-waits[0], waits[2]-waits[1]), 100*ms, "grants after %v", waits)
-	}
-}
-
-func TestABidIsGrantedSoonAfterAnOverloadHasEnded(t *testing.T) {
-	for region := range roster.Region(3) {
-		assert.LessOrEqual(t, afterAnOverload(region).untilGranted(false), time.Second)
-		r := afterAnOverload(region)
-		r.wait(30 * time.Second)
-		assert.Zero(t, r.untilGranted(false))
-	}
-}
-
-// A scheduler cannot tell that its bid is the network's best, so that waits out a queue like any other.
-func TestTheBestBidIsGrantedInTimeThoughTheCoresStayFull(t *testing.T) {
-	r := afterAnOverload(0)
-	r.allLateBy(20 * ms)
+	r.wait(longestRest)
+	r.hear(3, &message.Valid{Bid: auction.Bid{Key: onSale, Rank: rank(20, 20)}})
+	r.hear(4, &message.Valid{Bid: auction.Bid{Key: onSale, Rank: rank(21, 21)}})
 	var breach error
-	if waited := r.untilGranted(false); waited > 1200*ms {
-		breach = fmt.Errorf("the best bid had no grant for %v", waited)
+	if waited := r.untilGranted(false); waited < 100*ms {
+		breach = fmt.Errorf("a third large bid left %v after two others", waited)
 	}
 	knownbug.Expect(t, "S10", breach)
+}
+
+// A want does not say how large its bid is, so any bid waits out the rest that large ones have earned.
+func TestABidIsGrantedSoonAfterAnOverloadHasEnded(t *testing.T) {
+	r := newRelay()
+	for wei := range uint64(8) {
+		r.carry(1+wei, largeBid, 10*ms)
+	}
+	r.allLateBy(20 * ms)
+	r.step(r.Tick)
+	r.lateBy(0)
+	var breach error
+	if waited := r.untilGranted(false); waited > time.Second {
+		breach = fmt.Errorf("a bid had no grant for %v, with every core idle", waited)
+	}
+	knownbug.Expect(t, "Y8", breach)
 }
 
 // Its window is empty, but shuts and opens with each swing of its timers.
@@ -121,30 +107,4 @@ func TestASchedulerThatIsNoLongerUsedStopsLending(t *testing.T) {
 	assert.Zero(t, loansInSwings())
 	r.ship(1, 2, 1000)
 	assert.Equal(t, 1, loansInSwings())
-}
-
-func TestABidThatAnAuctionMayNeedKeepsNoTurn(t *testing.T) {
-	for lull := time.Second; lull < 2*time.Second; lull += 37 * ms {
-		r := afterAnOverload(0)
-		r.wait(lull)
-		r.hear(2, &message.Want{Key: onSale, Rank: rank(1, 1), Urgent: true})
-		assert.NotEmpty(t, r.granted(), "an urgent bid")
-		r.hear(2, &message.Sent{Key: onSale, Rank: rank(9, 1), Replaceable: true, Done: true})
-		r.wait(uploadHold)
-		r.hear(2, &message.Want{Key: onSale, Rank: rank(8, 1)})
-		assert.NotEmpty(t, r.granted(), "a lowered bid")
-
-		r = afterAnOverload(0)
-		r.wait(lull)
-		r.ship(1, 200, largeBid)
-		r.wait(stuckAfter)
-		assert.Zero(t, r.untilGranted(false), "a stuck relay's neighbour")
-	}
-}
-
-func TestAShortQueueCostsNoTurn(t *testing.T) {
-	r := afterAnOverload(0)
-	r.allLateBy(3 * ms)
-	assert.Positive(t, r.Peers.Queueing())
-	assert.LessOrEqual(t, r.untilGranted(false), time.Second)
 }

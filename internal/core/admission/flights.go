@@ -13,6 +13,8 @@ import (
 const (
 	// launchBytes is what a bid's messages, checks and syncs cost, in bytes of payload.
 	launchBytes = 100_000
+	// Bids of restBytes, or a first one that is still being uploaded, leave a whole backlog apart. longestRest leaves a waiting bid time for its turn.
+	restBytes, longestRest = 1 << 20, waitLimit * 5 / 6
 	// A relay is stuck if a bid left it stuckAfter ago, and neither that nor a later one has been stored.
 	stuckAfter = 600 * time.Millisecond
 	// An upload is passed over if it reports no bytes for stall, or is unfinished after uploadHold. Only its
@@ -54,14 +56,16 @@ type flights struct {
 	gauge
 	room room
 	list []*flight
-	// launchedAt is when the latest bid was granted.
-	launchedAt time.Duration
+	// launchedAt is when the latest bid was granted. No other is before restUntil.
+	launchedAt, restUntil time.Duration
+	// backlog is the network's longest since then.
+	backlog time.Duration
 }
 
 func (fs *flights) launch(from roster.RelayID, key auction.Key, rank auction.Rank) *flight {
 	f := &flight{from: from, key: key, rank: rank, reserved: true, uploading: true, launchedAt: fs.Now, lostAt: fs.Now + fs.flightLimit()}
 	f.stallsAt, f.overdueAt, f.weighsUntil = fs.Now+max(stall, fs.foreseen()), fs.Now+max(uploadHold, fs.foreseen()), f.lostAt
-	fs.list, fs.launchedAt = append(fs.list, f), fs.Now
+	fs.list, fs.launchedAt, fs.backlog = append(fs.list, f), fs.Now, 0
 	return f
 }
 
@@ -167,6 +171,19 @@ func (fs *flights) onTrial(among []*flight, key auction.Key, rank *auction.Rank)
 	})
 }
 
+// rest spaces the grants of large bids while the network is short of CPU. Its queues must drain, or no relay could serve.
+func (fs *flights) rest() {
+	fs.backlog = max(fs.backlog, fs.Peers.Backlog())
+	bytes := fs.usualBytes
+	if bytes == 0 && slices.ContainsFunc(fs.list, func(f *flight) bool { return f.uploading }) {
+		bytes = restBytes
+	}
+	rest := min(fs.backlog*time.Duration(bytes)/restBytes, longestRest)
+	if fs.restUntil = fs.launchedAt + rest; rest > uploadHold && fs.usualBytes > 0 {
+		fs.room.noneUntil = fs.Now + delayMemory
+	}
+}
+
 // stuck returns the relays whose bids do not land, though no queue explains that.
 func (fs *flights) stuck() (relays []roster.RelayID) {
 	patience := max(stuckAfter, lostFactor*fs.foreseen()) + fs.Peers.Backlog()
@@ -184,9 +201,7 @@ func (fs *flights) stuck() (relays []roster.RelayID) {
 func (fs *flights) refresh() {
 	fs.list = slices.DeleteFunc(fs.list, fs.forget)
 	fs.update(fs.Now, fs.Peers.SharedLateness(fs.Now))
-	if fs.rationed() && fs.usualBytes > 0 {
-		fs.room.noneUntil = max(fs.room.noneUntil, fs.Now+delayMemory/2)
-	}
+	fs.rest()
 }
 
 // load returns the bytes of some flights, how many are being uploaded, and when either changes by itself.

@@ -108,32 +108,29 @@ func (s *scheduler) grant() {
 	s.refresh()
 	bytes, uploads, changesAt := s.load(s.list)
 	s.WakeAt(changesAt)
-	calm := len(s.wants) == 0 && uploads == 0 && !s.rationed() && bytes+max(s.usualBytes, launchBytes) <= windowAt(s.foreseen())
+	calm := len(s.wants) == 0 && uploads == 0 && s.Due(s.restUntil) && bytes+max(s.usualBytes, launchBytes) <= windowAt(s.foreseen())
 	if calm != s.lent && (s.inUse || !calm) {
 		s.lent, s.inUse = calm, s.inUse && !calm
 		s.Broadcast(s.borrowers, &message.Loan{Open: calm, Room: s.room.at(s.Now)})
 	}
-	if s.grantAmong(s.wants, s.list, s.nextTurn()) {
+	if s.grantAmong(s.wants, s.list) {
 		return
 	}
-	// A stuck relay's bids fill the window, and use up turns, only for those that are stuck.
+	// A stuck relay's bids fill the window only for those that are stuck.
 	if stuck := s.stuck(); len(stuck) > 0 {
 		s.grantAmong(
 			slices.DeleteFunc(slices.Clone(s.wants), func(w want) bool { return slices.Contains(stuck, w.from.Peer) }),
-			slices.DeleteFunc(slices.Clone(s.list), func(f *flight) bool { return slices.Contains(stuck, f.from) }), s.Now)
+			slices.DeleteFunc(slices.Clone(s.list), func(f *flight) bool { return slices.Contains(stuck, f.from) }))
 	}
 }
 
-// grantAmong grants the best of some wants, if some flights leave room for it and its turn has come.
-func (s *scheduler) grantAmong(wants []want, inFlight []*flight, turn time.Duration) (granted bool) {
+// grantAmong grants the best of some wants, if some flights leave room for it.
+func (s *scheduler) grantAmong(wants []want, inFlight []*flight) (granted bool) {
 	bytes, uploads, _ := s.load(inFlight)
 	best, found := s.best(wants, inFlight)
-	if s.keepsNoTurn(&best) {
-		turn = s.Now
-	}
 	// Waiting is for choosing among bids that top each other, so one that stays on top waits less.
 	onTop := max(best.since, s.launchedAt) + max(gap(bytes, s.delay), s.foreseen())/haste
-	if !found || uploads >= maxUploads || !s.Due(max(min(s.launchedAt+gap(bytes, s.foreseen()), onTop), turn)) {
+	if !found || uploads >= maxUploads || !s.Due(max(min(s.launchedAt+gap(bytes, s.foreseen()), onTop), s.restUntil)) {
 		return false
 	}
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return w.Key == best.Key && w.from.Peer == best.from.Peer })

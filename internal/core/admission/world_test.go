@@ -80,7 +80,7 @@ func (r *relay) Start(_ host.RequestID, upload replication.Upload, _ placement.P
 }
 
 func (r *relay) step(event func()) {
-	r.Begin(r.Now, 0, (r.Now-start)%rotaCycle) // turns pass, and no slot ends
+	r.Begin(r.Now, 0, 0)
 	event()
 	for _, effect := range r.Finish(r.Receive) {
 		switch e := effect.(type) {
