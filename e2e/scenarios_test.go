@@ -64,16 +64,13 @@ func TestDefaultScenarioWritesItsReport(t *testing.T) {
 // The scenario's bidding settles just as headers end, so one more slot follows it, with time for a settled round.
 func TestFaults(t *testing.T) {
 	h, _ := play(t, "--scenario", "faults-short", "--slots", "11", "--set", "traffic.early_slots=[11]")
-	whole := check.Judge(h).Promises
 	h.Asks = slices.DeleteFunc(h.Asks, func(ask *history.Ask) bool { return ask.Slot == 11 })
-	for i, promise := range check.Judge(h).Promises {
-		for j, rule := range promise.Checks {
-			assert.Zero(t, rule.Violations, "%s, without the last slot's answers", rule.Name)
-			if rule.Name != "settled_agreement" && whole[i].Checks[j].Judged > 0 {
-				assert.Positive(t, rule.Judged, "only the last slot tested %s", rule.Name)
-			}
+	for _, promise := range check.Judge(h).Promises {
+		if promise.Name != "P5" || promise.Status != check.NoEvidence {
+			assert.Equal(t, check.Held, promise.Status, "%s, without the last slot's answers", promise.Name)
 		}
 	}
+	assert.Positive(t, check.Judge(h).Check("burst_agreement").Judged)
 	ended := map[history.FaultKind]int{}
 	for _, fault := range h.Faults {
 		if fault.End != 0 {

@@ -8,9 +8,19 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 - After a pause of 9 s, a relay said `abandoned_parent` for a slot with no reorg, past its deadline. It [did not recur](bugs/x7-ancestor-called-abandoned.md) in 38 more.
 - Healthy relays refused some dated headers as unproved while another relay exited or flapped, on overloaded cores.
 - One bad blob delayed the unproven listed builders at its address by 0.5 to 1.7 s. Beaten bids seem to stay in the line for blobs, for up to 2.6 s.
+- Headers fell to a low bid for 20 to 250 ms, about a second after a pledge that had no verdict, while its builder kept lowering and simulations took 500 ms.
+- Four runs with two signed blocks, withheld payloads or failing disks at several voters sold half their slots or fewer.
+- An upgrade under kills had not raised the level after 16 slots.
+- With failing syncs, bids that were past `retention` were logged as corrupt.
+- A cold TLS connection over a round trip of 120 ms makes a request's date about 300 ms old. While bids rose, 15 of 39 such requests were refused.
 
 ## Read in the code
 
+- After nine Gloas blocks in a row with no payload, the parent's gas limit is not found (`maxWithheld`). With no simulator, bids that change the limit are then refused.
+- Nothing scrubs an archive's volumes, and a backup leaves out `sales/` and `evidence/`.
+- `roster withdraw` may drop edits to an installed file that is older than the roster in force.
+- A header that is never sent may be recorded as served (`whyNotWinner`).
+- Replacements wait for their signature check with no limit, which may matter with hundreds of builders.
 - Relays rely on three calls that the Beacon API has deprecated: the `head` event, v1 of `node/version`, and `GET blinded_blocks`. Lighthouse 9 sends `head` only as it imports a block.
 
 ## Explained

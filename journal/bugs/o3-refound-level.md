@@ -8,3 +8,5 @@
 A new network may begin at a lower level, which is safe because a release reads every earlier format. v0.6.0 does not know the file.
 
 **Test.** `TestAFolderKeepsItsLevelWithoutItsRosters`.
+
+The tester's case pretends to be at level 7, which relays now really have, so it fails. A copy that pretends to be at 8 passes, as does its control.
