@@ -613,3 +613,31 @@ L19's expected failure cannot pass, since the test around it requires the opposi
 | The mutants, the wordings of a 202, and the browser's `logs=` | Each follows the changed code. `logs=` excuses one message in one new test |
 | The expected failures for K22, N20, X8, X11, Y2 and Y6 | Each was run, and shows its bug |
 | The other copies of the testers' cases | The case of levels has 7 and 8 for 6 and 7. `grandine-forgotten` has a mute node, as before. The history's checker accepts `not_needed` for a firm bid only if a better, valid one is on the root that it names |
+
+## The changes since 7c3378df
+
+A second reader (a model) read the changed tests up to 940fbcf1, and the newest copy of `grandine-forgotten`. No checker changed, and the last section covers the copy of the history's checker.
+The end-to-end tests and the testers' cases were read, and not run.
+
+| Change | Finding |
+|---|---|
+| `TestFaults` | Stricter than at 7c3378df, and a little weaker than at 7f0bca1f. The limits are the same, and the 99% is also judged without the eleventh slot. But that calm slot may give the only settled round. Only its requests for headers are dropped, so its read-backs and deliveries still count as evidence for P1 and P4 |
+| `TestTheBestBidIsGrantedInTimeThoughTheCoresStayFull` went with the regions' turns | Weaker. S10 still says that the best bid can be seconds late, and this was the expected failure for that part |
+| The other tests of the turns, and that of voters who take up a block one after another | They went with the code that they tested. `backlog_test.go` and its rig are exactly as before the turns. So S10's test and Y8's are expected failures again, and Y8 is listed again. Both were run, and show their bugs |
+| A20's test waits two slots before the wipe | Stricter. With the noting of the lapse taken out, it failed three runs of three, and its earlier form passed all three. Both forms pass with the fix |
+| `TestARequestWithNoDateIsServedAsAPledgeFails` | Stricter. It requires the next best header in one of eight tries. It still allows any number of `unavailable` and `too_late` |
+| `TestARefusedReplacementEndsOnlyABidThatItLowers` | Stricter. It has its cases of 10 and 200 again |
+| `TestACapJustAfterTheRequestForABidIsRefused` | New. It was run, and shows X12 |
+| The copy of `grandine-forgotten` has mute nodes at two relays | Its assertion and fault are the same, and all three relays still use the Grandine node. As in the original, any refusal passes, and it does not check that its fault happened. An earlier copy with two mute nodes did check that |
+
+Nobody had seen these five tests fail. Each passes at 940fbcf1, and fails with its fix taken out through `go test -overlay`.
+
+| Fix | Test | Without the fix |
+|---|---|---|
+| Y12, for a neighbour | `TestARelayWhoseBidsDoNotLandLeavesItsNeighboursTheWindow` | The neighbour waits 3.98 s, and the limit is 700 ms |
+| No pushed words after a long queue | `TestWordsAreNotPushedInTheBurstAfterOneThatFilledTheCores` | There are 56 pushes in place of none |
+| No spare look-ups while out of touch | `TestARelayThatIsOutOfTouchMakesNoSpareLookUps` | There are five look-ups in place of one |
+| A pause does not make the cores count as full | `TestOnePauseDoesNotMakeTheCoresCountAsFull` | They count as full |
+| M27 | `TestTheStakeOnOfferIsThatOfABranchThatCameBack` | The stake on offer is 70 gwei in place of 80 |
+
+The test of look-ups sets `InTouch` itself, and M27's calls `Follow` itself. So neither covers the line in `internal/relay` that turns its fix on.
