@@ -40,7 +40,8 @@ func TestAnExcisionEndsWhicheverOfItsWritesFails(t *testing.T) {
 			})
 		}()
 		select {
-		case <-ended:
+		case err := <-ended:
+			t.Logf("write %d failed: %v", failAt, err)
 		case <-time.After(20 * time.Second):
 			t.Fatalf("it hangs if write %d fails", failAt)
 		}
