@@ -281,25 +281,25 @@ func TestOnlyASlotThatTheNetworkMissedPages(t *testing.T) {
 func TestTroubleThatStopsNoRelayIsStillNamed(t *testing.T) {
 	n := startRegistered(t, "chain.slot_length=2s", "network.relays_in={us-east=2, eu-west=2, tokyo=2}")
 	const voter, follower = 0, 1
-	// bidUntil bids in every slot until a voter has the problem.
-	bidUntil := func(check, query string) {
+	// bidUntil bids in every slot until a voter has the problem for that reason. A busy machine can give a slot's one bid another.
+	bidUntil := func(check, reason, query string) {
 		t.Helper()
 		n.awaitStatus(t, voter, func(s status.Status) bool {
-			if has(s, check) {
+			if slices.ContainsFunc(s.Problems, func(p status.Problem) bool { return p.Check == check && strings.Contains(p.Detail, reason) }) {
 				return true
 			}
 			n.call(t, voter, bidsPath+query, sszType, n.submission(n.nextAuction().Final(), 100).SSZ())
 			return false
 		})
 	}
-	bidUntil("bids_refused", "?cancellations=1") // as rbuilder does before it consents to firm bids
+	bidUntil("bids_refused", "cancellations_disabled", "?cancellations=1") // as rbuilder does before it consents to firm bids
 	n.requireSays(t, follower, "status --all", true, `^8 of 8 relays are ready, and the co-op has problems: [^\n]*bids_refused.*with cancellations_disabled`)
 
 	slow := scenario.Fault{Kind: scenario.SlowDisk, Relays: []string{"all"}}
 	slow.By.Duration = 600 * time.Millisecond
 	mend, err := n.Break(t.Context(), slow)
 	require.NoError(t, err)
-	bidUntil("bids_slow", "")
+	bidUntil("bids_slow", "", "")
 	require.NoError(t, mend())
 
 	n.breakNow(t, scenario.Kill, "tokyo-2")

@@ -96,3 +96,6 @@ Both ran beside the largest block's test, which now runs alone. Neither was repe
 |---|---|---|
 | `TestRosterChangesUnderLoadMissNoSlot` | In slots 21 and 22, after 20 good ones | Its mock nodes began on that block's 72 blobs in those seconds, each blob on a goroutine of its own, and took 16 s |
 | `TestBadBidsNeverEnterOrSuppress` | Its 14 requests outlasted the slot | Building and sending 20 MB bids in the same process, which timed out too |
+
+`TestTroubleThatStopsNoRelayIsStillNamed` later failed once under it too. Its relay was stale as slot 3's only bid came, and status truly gave that as the reason, where the test expected another.
+That eight such relays were short of CPU just after their start is inferred. The test now bids until the expected reason is named, and asserts the same.
