@@ -34,3 +34,6 @@ With the others 0.4 s late, the bid got 503 and the slot was sold. `TestASlotIsS
 Waiting whatever the node had announced also failed two stories that save a bid on a minority's word.
 
 **Cost.** When nodes move to a new root for one parent hash with no reorg, as they may in Gloas, bids on the new root get 503 until a quorum's nodes have followed.
+
+**A bid that may have been saved does the same.** Seeds 1000041003268 and 1125041000040 fail `available` at c3ed6385, and pass if `undercuts` is taken out. In each a bid on wrong attributes was stored, and its builder got 503.
+In the first, one region of three had voted for it and another was dead. In the second two had, just before its relay heard the quorum. Other relays cannot tell that it got no 200, so they refuse. The check was left as it is.

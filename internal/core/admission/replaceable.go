@@ -22,7 +22,7 @@ const (
 // replace has an offer take the place of its builder's earlier ones, or else refuses it.
 func (a *Admission) replace(offer *Offer) (taken bool) {
 	key := a.place(offer)
-	replacement := lanes.Offer{Request: offer.Request, Key: key, Rank: offer.Rank, Sequence: offer.Sequence, Trusted: offer.Listed && offer.Authenticated}
+	replacement := lanes.Offer{Request: offer.Request, Key: key, Rank: offer.Rank, Sequence: offer.Sequence, ParentRoot: offer.ParentRoot, Trusted: offer.Listed && offer.Authenticated}
 	shut := cmp.Or(a.whyShut(key), a.whyLate(key.Slot, a.Now))
 	refusal := cmp.Or(offer.Refusal, shut)
 	if refusal == nil {

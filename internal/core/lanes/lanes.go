@@ -52,6 +52,8 @@ type Node interface {
 	Vote(auction.Slot) bool
 	// FreshAt returns the time before which this relay has all that a quorum had stored for a slot.
 	FreshAt(auction.Slot) time.Duration
+	// IsBeaten reports whether a firm bid beats a rank in every auction that a bid on a parent and root may be meant for.
+	IsBeaten(key auction.Key, parentRoot auction.Hash, rank *auction.Rank) bool
 	// These report whether a bid gives way to the next best for now, or for good.
 	PassesOver(*auction.Bid) bool
 	Withdraws(*auction.Bid) bool
@@ -63,6 +65,8 @@ type Offer struct {
 	Key      auction.Key
 	Rank     auction.Rank
 	Sequence uint64
+	// ParentRoot is zero unless the bid names it.
+	ParentRoot auction.Hash
 	// Trusted is set if the builder is listed, and has proved that it is the sender. Anyone can replay a signed trace.
 	Trusted bool
 }
@@ -202,10 +206,21 @@ func (k *Keeper) settle(l *lane, sequence uint64) {
 	for len(l.owed) > 0 && l.owed[0].Sequence <= sequence {
 		r := l.owed[0]
 		l.owed[0], l.owed, r.abandoned = nil, l.owed[1:], true
-		if r.answer != nil {
+		if r.answer != nil && k.hasLapsed(r) {
+			k.Refuse(r.Request, NotNeeded)
+		} else if r.answer != nil {
 			k.Emit(*r.answer)
 		}
 	}
+}
+
+// hasLapsed reports whether an answer that has waited calls its bid beaten on a root which has since got another auction.
+func (k *Keeper) hasLapsed(r *replacement) bool {
+	root, named := r.answer.Refusal.BeatenOn()
+	if !named && r.answer.Refusal.Code == auction.Outbid {
+		root = r.ParentRoot
+	}
+	return root != auction.Hash{} && !k.node.IsBeaten(r.Key, root, &r.Rank)
 }
 
 // Forget drops what concerns the slots that have left the window.

@@ -77,8 +77,10 @@ func (k *Keeper) disowned(l *lane) (sequence uint64) {
 	}
 	onSale := k.onSale(l)
 	l.declined = slices.DeleteFunc(l.declined, func(offer Offer) bool { return offer.Sequence <= l.confirmed })
-	for _, offer := range l.declined {
-		sequence = max(sequence, l.cutFor(offer, onSale))
+	if !k.TooLate(l.key.Slot) { // or a relay that is cut off would ask for votes until it was mended
+		for _, offer := range l.declined {
+			sequence = max(sequence, l.cutFor(offer, onSale))
+		}
 	}
 	l.refusals = slices.DeleteFunc(l.refusals, func(r refusal) bool {
 		switch {

@@ -19,6 +19,11 @@ func (v forLanes) Vote(slot auction.Slot) bool { return v.n.vote(slot) }
 
 func (v forLanes) FreshAt(slot auction.Slot) time.Duration { return v.n.gossip.FreshAt(slot) }
 
+func (v forLanes) IsBeaten(key auction.Key, parentRoot auction.Hash, rank *auction.Rank) bool {
+	found := v.n.window.Find(v.n.gossip.Place(key, parentRoot, rank))
+	return found != nil && found.Outbids(rank)
+}
+
 func (v forLanes) TellFollowers(m message.Message) { v.n.gossip.TellFollowers(m) }
 
 func (v forLanes) PassesOver(bid *auction.Bid) bool { return v.n.grounds(bid).PassesOver(bid) }

@@ -47,8 +47,8 @@ type bid struct {
 	blobs        []auction.Hash
 	list         accessList
 	cut          payload.Payload
-	// flaw is what validation will find.
-	flaw *auction.Refusal
+	// flaw is what validation will find, and unfit what a story has its relay find in the trace.
+	flaw, unfit *auction.Refusal
 	// pledge is nil unless it has been offered on collateral.
 	pledge *pledge
 
@@ -173,7 +173,7 @@ func (w *world) offer(b *bid, r *relay) {
 	p.ask(bidder, func(request host.RequestID) node.Event {
 		return node.Offer{
 			Request: request, Key: b.Key.Bare(), Rank: b.Rank, ParentRoot: root, Sender: b.sender, Network: b.network,
-			Listed: b.listed(), Authenticated: !b.wholeBody, Sequence: sequence,
+			Listed: b.listed(), Authenticated: !b.wholeBody, Sequence: sequence, Refusal: b.unfit,
 		}
 	})
 }

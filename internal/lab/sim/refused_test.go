@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -66,4 +68,65 @@ func TestALoweringIsRefusedForGoodOnlyOnceAQuorumHasItsCut(t *testing.T) {
 			s.serves(s.follower(euWest), floor)
 		})
 	}
+}
+
+func (s story) unfitBid(key auction.Key, wei uint64, builder int) *bid {
+	b := s.sequence(s.newBid(key, wei, builder))
+	b.unfit = auction.Refuse(auction.Malformed, "the trace is unfit")
+	return b
+}
+
+// lowerWhileSimulated has a lowering refused while the bid before it is still at its simulator.
+func (s story) lowerWhileSimulated(first, second *relay) error {
+	s.replacing, s.simulation = true, 900*ms
+	key := s.open(1)
+	s.runFor(settleTime)
+	high := s.sequence(s.newBid(key, 500, 2))
+	s.offer(high, first)
+	s.runFor(60 * ms)
+	require.Equal(s.t, auction.Malformed, s.answerTo(s.unfitBid(key, 100, 2), second))
+	answered := s.now
+	for s.runFor(staleLimit); s.now < answered+2*time.Second; s.runFor(5 * ms) {
+		if asked := s.now; s.ledger.find(s.header(s.follower(euWest), key).Bid) == high {
+			return fmt.Errorf("the higher bid was served %v after the refusal", asked-answered)
+		}
+	}
+	return nil
+}
+
+func TestARefusedLoweringEndsABidThatItsRelayIsSimulating(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		require.NoError(t, s.lowerWhileSimulated(s.follower(usEast), s.follower(usEast)))
+	})
+}
+
+func TestARefusedLoweringEndsABidThatAnotherRelayIsSimulating(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		knownbug.Expect(t, "E21", s.lowerWhileSimulated(s.follower(usEast), s.follower(euNorth)))
+	})
+}
+
+func TestRaisesThatOneRelayRefusesEndNoBidThatAnotherIsSimulating(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		s.replacing, s.simulation = true, 500*ms
+		key := s.open(1)
+		s.runFor(settleTime)
+		for i := range uint64(20) {
+			s.offer(s.sequence(s.newBid(key, 10+i, 2)), s.follower(usEast))
+			s.offer(s.unfitBid(key, 100+i, 2), s.follower(euNorth))
+			s.runFor(100 * ms)
+		}
+		s.runFor(2 * time.Second)
+		require.NotNil(t, s.header(s.follower(euWest), key).Bid)
+	})
+}
+
+func TestARelayThatIsCutOffGivesUpALoweringOnceItsSlotIsOver(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key, entry := s.open(1), s.follower(tokyo)
+		s.settleOn(key, s.store(key, 100, 2, s.follower(usEast)))
+		s.cut(only(entry), only(entry).others, time.Minute)
+		require.Equal(t, auction.Unavailable, s.answerTo(s.unfitBid(key, 10, 2), entry))
+		s.runDown()
+	})
 }

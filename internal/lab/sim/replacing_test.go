@@ -145,6 +145,23 @@ func TestAReplacementThatNoQuorumHearsIsRefused(t *testing.T) {
 	})
 }
 
+func TestAReplacementIsNotOutbidIfItsAuctionOpensWhileItsAnswerWaits(t *testing.T) {
+	for _, namesRoot := range []bool{false, true} {
+		tellInSlotsOf(t, 6*time.Second, func(s story) {
+			first := s.open(1)
+			s.settleOn(first, s.save(first, 50, euWest))
+			on := s.chain.on[first]
+			second := s.keyOn(first.Slot, first.Parent, parent{chainBlock: on.chainBlock, named: on.root, wrong: true})
+			s.replacing = true
+			low := s.sequence(s.newBid(second, 1, 2))
+			low.namesRoot = namesRoot
+			s.after(500*ms, func() { s.follower(tokyo).tell(news{opened: second}) })
+			require.Equal(t, auction.NotNeeded, s.answerTo(low, s.follower(tokyo)))
+			require.False(t, saysBeaten(low.refusal))
+		})
+	}
+}
+
 func TestSeedsWithReplaceableBids(t *testing.T) {
 	sideBySide(t)
 	counts := map[string]int{}
