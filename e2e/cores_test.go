@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
-
-	"github.com/tollgate-relay/tollgate/internal/base/testbuild"
 )
 
 // Tests reserve cores, so that networks which run side by side do not slow each other.
@@ -25,7 +23,7 @@ var (
 
 // sideBySide is t.Parallel for a test that has no load and no blobs.
 func sideBySide(t *testing.T) {
-	if testbuild.Race() {
+	if *raceRelays {
 		reserve(t, checkedCores)
 	} else {
 		reserve(t, quietCores)

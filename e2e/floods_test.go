@@ -51,9 +51,7 @@ var (
 // TestFloodsKeepNobodyOut judges the answers and the memory. Its busier floods are a quarter of the benchmark's,
 // and less again on a machine that could not both send them and run the network. No other test runs beside it.
 func TestFloodsKeepNobodyOut(t *testing.T) {
-	if checked != binary {
-		t.Skip("the relays would be the same as without the race detector, and with thousands of goroutines it stalls their clients for seconds")
-	}
+	underLoad(t)
 	share := 4
 	if runtime.NumCPU() < 8 {
 		share = 20

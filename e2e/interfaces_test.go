@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
-	"github.com/tollgate-relay/tollgate/internal/base/testbuild"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/chain/hydration"
@@ -132,9 +131,7 @@ func (n *network) risingBids(body *ethtest.Body, listBytes int) func(*chain.Pare
 
 // Gossip takes an envelope of 10 MiB at most, and blobs come on top.
 func TestTheLargestBlockFitsEveryInterfaceAndIsReadBackAndPublished(t *testing.T) {
-	if testbuild.Race() {
-		reserve(t, allCores) // its builder and nodes share this process with every other test's
-	}
+	underLoad(t)
 	n := startNetwork(t, threeRelays...)
 	body := ethtest.NewBody(eth.Gloas, 1, 1000, 72)
 	body.Transactions = ethtest.Transactions(1, 10_000, 750)

@@ -13,13 +13,21 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tollgate-relay/tollgate/internal/base/testbuild"
 	"github.com/tollgate-relay/tollgate/internal/relay"
 )
 
-// The executables under test. When the tests run with the race detector, so does
-// checked. It is too slow for blob proofs, and for a network under load.
+// Use this in place of -race. This process carries every test's links, chains and clients, which the detector would slow.
+var raceRelays = flag.Bool("race-relays", false, "build the relays and gateways with the race detector")
+
+// The executables under test. Only checked gets the race detector, which is too slow for blob proofs, and for a network under load.
 var binary, checked string
+
+// underLoad begins a test that runs no checked program, so -race-relays could only repeat it.
+func underLoad(t *testing.T) {
+	if *raceRelays {
+		t.Skip("it is the same test without -race-relays")
+	}
+}
 
 func TestMain(m *testing.M) {
 	_, _ = fmt.Fprint(io.Discard, any(relay.Run)) // links the relay in, so that a change to it voids cached results
@@ -46,7 +54,7 @@ func buildAndRun(m *testing.M) error {
 	if err := build(binary); err != nil {
 		return err
 	}
-	if testbuild.Race() {
+	if *raceRelays {
 		checked = binary + "-race"
 		// A relay that exits by itself fails its test.
 		if err := errors.Join(build(checked, "-race"), os.Setenv("GORACE", "halt_on_error=1")); err != nil {

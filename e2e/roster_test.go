@@ -74,6 +74,7 @@ func TestRosterChangesUnderLoadMissNoSlot(t *testing.T) {
 // startUnderLoad starts five relays and their clients. The channel reports the load's end.
 func startUnderLoad(t *testing.T) (*network, <-chan error) {
 	t.Helper()
+	underLoad(t)
 	reserve(t, busyCores)
 	// The burst ends early, so that the bidding settles while headers are still served.
 	s, err := scenario.Load("default", fmt.Sprint("slots=", rosterTestSlots), "chain.slot_length=3s", "chain.reorg_rate=0",

@@ -19,6 +19,7 @@ import (
 // which these tests do not use.
 func play(t *testing.T, args ...string) (*history.History, *shell) {
 	t.Helper()
+	underLoad(t)
 	reserve(t, busyCores)
 	sh := newShell(t)
 	output, err := sh.command(append([]string{"devnet", "--report", "report.json", "--history", "history.jsonl"}, args...)...).CombinedOutput()
