@@ -56,10 +56,11 @@ func (k *Keeper) review() {
 	k.yielding = slices.DeleteFunc(k.yielding, func(y *yielding) bool { return k.Now-y.heardAt > yieldLimit })
 	// A builder can name any parent. Its bids on one that is never announced have been refused by now.
 	k.drop(func(l *lane) bool {
-		return len(k.window.Rivals(l.key)) == 0 && (len(l.owed) == 0 || k.Now-l.owed[len(l.owed)-1].arrived > longPatience)
+		return len(k.window.Rivals(l.key))+len(l.refusals) == 0 && (len(l.owed) == 0 || k.Now-l.owed[len(l.owed)-1].arrived > longPatience)
 	})
 	for _, l := range k.lanes {
 		if k.settle(l, l.confirmed); len(k.window.Rivals(l.key)) == 0 {
+			k.disowned(l) // a relay that is behind may have missed the auction
 			continue
 		}
 		if sequence := max(k.lowered(l), k.overdue(l), k.disowned(l)); sequence > max(l.cutAt, l.confirmed) {

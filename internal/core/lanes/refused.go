@@ -47,7 +47,7 @@ var promiseNothing = []auction.Code{auction.Unavailable, auction.Overloaded, auc
 // holds keeps a refusal back if it must wait.
 func (k *Keeper) holds(l *lane, offer Offer, why *auction.Refusal, arrived time.Duration) bool {
 	r := refusal{offer, why, arrived, k.Now + roundLimit}
-	if slices.Contains(promiseNothing, why.Code) || len(k.window.Rivals(l.key)) == 0 || k.find(l.key, &offer.Rank.Builder) != l || k.isSettled(l, r, k.onSale(l)) {
+	if slices.Contains(promiseNothing, why.Code) || k.find(l.key, &offer.Rank.Builder) != l || k.isSettled(l, r, k.onSale(l)) {
 		return false
 	}
 	l.refusals = append(l.refusals, r)
@@ -59,15 +59,28 @@ func (k *Keeper) isSettled(l *lane, r refusal, onSale []*auction.Bid) bool {
 	return r.Sequence <= l.confirmed || l.cutFor(r.Offer, onSale) <= l.confirmed && k.node.FreshAt(l.key.Slot) >= r.arrived
 }
 
-// cutFor returns the least cut that ends the bids which an offer lowers. Those that are gone from here may be so by an unconfirmed one.
+// cutFor returns the cut that ends the bids which an offer lowers. Those that are gone from here may be so by an unconfirmed one.
+// Another relay may be simulating a later one, so a cut reaches as far as it can without ending a bid that is known to be no higher.
 func (l *lane) cutFor(offer Offer, onSale []*auction.Bid) uint64 {
-	sequence := min(l.issued, offer.Sequence)
+	var least uint64
 	for _, bid := range onSale {
 		if bid.Sequence < offer.Sequence && isAbove(&bid.Rank, &offer.Rank) {
-			sequence = max(sequence, bid.Sequence+1)
+			least = max(least, bid.Sequence+1)
 		}
 	}
-	return sequence
+	issued, reach := min(l.issued, offer.Sequence), offer.Sequence
+	if least <= issued {
+		return issued
+	}
+	for _, bid := range onSale {
+		if bid.Sequence >= least {
+			reach = min(reach, bid.Sequence)
+		}
+	}
+	if at := slices.IndexFunc(l.owed, func(r *replacement) bool { return r.Sequence >= least && !isAbove(&r.Rank, &offer.Rank) }); at >= 0 {
+		reach = min(reach, l.owed[at].Sequence)
+	}
+	return reach
 }
 
 // disowned gives the refusals that are due, and returns the cut that refused offers need. A bid may come here after its lowering.

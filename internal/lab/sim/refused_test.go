@@ -77,9 +77,12 @@ func (s story) unfitBid(key auction.Key, wei uint64, builder int) *bid {
 }
 
 // lowerWhileSimulated has a lowering refused while the bid before it is still at its simulator.
-func (s story) lowerWhileSimulated(first, second *relay) error {
-	s.replacing, s.simulation = true, 900*ms
+func (s story) lowerWhileSimulated(first, second *relay, stored ...uint64) error {
 	key := s.open(1)
+	for _, wei := range stored {
+		s.store(key, wei, 2, first)
+	}
+	s.replacing, s.simulation = true, 900*ms
 	s.runFor(settleTime)
 	high := s.sequence(s.newBid(key, 500, 2))
 	s.offer(high, first)
@@ -128,5 +131,47 @@ func TestARelayThatIsCutOffGivesUpALoweringOnceItsSlotIsOver(t *testing.T) {
 		s.cut(only(entry), only(entry).others, time.Minute)
 		require.Equal(t, auction.Unavailable, s.answerTo(s.unfitBid(key, 10, 2), entry))
 		s.runDown()
+	})
+}
+
+func TestAnOvertakenLoweringLeavesTheAuctionItsLastBid(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		key, entry := s.open(1), s.follower(usEast)
+		s.settleOn(key, s.store(key, 1000, 2, entry))
+		s.simulation = 500 * ms
+		lower, higher := s.sequence(s.newBid(key, 999, 2)), s.sequence(s.newBid(key, 1001, 2))
+		s.offer(higher, entry)
+		s.runFor(5 * ms)
+		require.Equal(t, auction.StaleSequence, s.answerTo(lower, entry))
+		for end := s.now + time.Second; s.now < end; s.runFor(10 * ms) {
+			require.NotNil(t, s.header(s.follower(euWest), key).Bid)
+		}
+		s.settleOn(key, higher)
+	})
+}
+
+func TestARelayThatHasMissedAnAuctionRefusesNoLoweringForGood(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		far := s.follower(tokyo)
+		s.open(1)
+		s.runFor(settleTime)
+		key := s.newKey(1)
+		for _, unknown := range []auction.Key{key, s.newKey(1000)} {
+			require.Equal(t, auction.Malformed, s.answerTo(s.unfitBid(unknown, 10, 3), far), "a quorum knows of no such auction")
+		}
+		s.cut(only(far), only(far).others, 5*time.Second)
+		require.Equal(t, auction.Unavailable, s.answerTo(s.unfitBid(key, 10, 2), far))
+	})
+}
+
+func TestARefusedLoweringOfAStoredBidAlsoEndsOneThatAnotherRelayIsSimulating(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		require.NoError(t, s.lowerWhileSimulated(s.follower(usEast), s.follower(euNorth), 400))
+	})
+}
+
+func TestARefusedLoweringEndsABidThatAnotherRelayIsSimulatingThoughALowerOneStands(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		knownbug.Expect(t, "E21", s.lowerWhileSimulated(s.follower(usEast), s.follower(euNorth), 50))
 	})
 }
