@@ -169,3 +169,25 @@ func TestTheParentsGasLimitIsFoundAcrossTheForkAndPastAWithheldPayload(t *testin
 		}
 	})
 }
+
+func TestTheParentsGasLimitIsFoundPastAnyRunOfWithheldPayloads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lastKept, head = 20, 60
+		mux := http.NewServeMux()
+		for slot := byte(1); slot <= head; slot++ {
+			root := auction.Hash{slot}
+			mux.Handle("GET /eth/v1/beacon/headers/"+root.String(), saying(fmt.Sprintf(`{"data":{"header":{"message":{"slot":"%d","parent_root":"%s"}}}}`, slot, auction.Hash{slot - 1})))
+			bid := fmt.Sprintf(`{"block_hash":"%s","parent_block_hash":"%s","gas_limit":"%d"}`, auction.Hash{0, slot}, auction.Hash{0, min(slot-1, lastKept)}, slot)
+			mux.Handle("GET "+blocksPath+root.String(), saying(`{"data":{"message":{"body":{"signed_execution_payload_bid":{"message":`+bid+`}}}}}`))
+		}
+		node, network := (&wire{handler: mux}).node(), ethtest.Network(eth.Gloas, time.Now(), 12*time.Second)
+		attributes := &eth.Attributes{Slot: head + 1, ParentRoot: auction.Hash{head}, ParentHash: auction.Hash{0, lastKept}}
+		limit, err := node.parentGasLimit(t.Context(), network, attributes)
+		require.NoError(t, err)
+		require.EqualValues(t, lastKept, limit)
+
+		attributes.ParentHash = auction.Hash{0, 1}
+		_, err = node.parentGasLimit(t.Context(), network, attributes)
+		require.ErrorIs(t, err, errMisnamed, "the search for a block that none builds on ends")
+	})
+}

@@ -15,8 +15,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-// maxWithheld bounds the search for a parent execution block.
-const maxWithheld = 8
+// maxStrays is how many blocks that do not build on a parent execution block the search for it passes.
+const maxStrays = 8
 
 var errMisnamed = errors.New("the parent beacon block holds another execution block")
 
@@ -87,7 +87,7 @@ func (c *Client) noteNamed(key auction.Key, root auction.Hash, rightly bool) {
 // parentGasLimit walks back past the blocks whose payloads were withheld.
 func (n *node) parentGasLimit(ctx context.Context, network *eth.Network, attributes *eth.Attributes) (uint64, error) {
 	root, slot := attributes.ParentRoot, attributes.Slot
-	for range maxWithheld + 1 {
+	for strays := 0; strays <= maxStrays; {
 		var parent auction.Hash
 		if network.InGloas(slot) {
 			h, err := n.header(ctx, root.String())
@@ -106,12 +106,16 @@ func (n *node) parentGasLimit(ctx context.Context, network *eth.Network, attribu
 		if root = parent; !network.InGloas(slot) {
 			break
 		}
+		if auction.Hash(execution.Parent) != attributes.ParentHash {
+			strays++
+		}
 	}
 	return 0, errMisnamed
 }
 
 type executionBlock struct {
 	Hash     phase0.Root `json:"block_hash"`
+	Parent   phase0.Root `json:"parent_block_hash"` // only in Gloas
 	GasLimit uint64      `json:"gas_limit,string"`
 }
 
