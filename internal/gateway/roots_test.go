@@ -2,10 +2,9 @@ package gateway_test
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"net"
 	"net/http"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -117,7 +116,6 @@ func TestAGatewayFindsABeatenBidsRootAndUploadsNothing(t *testing.T) {
 }
 
 func TestNotEvenAnEarlierGatewayIsToldOutbidOfAnUnreadBid(t *testing.T) {
-	var said string
 	bubble.Test(t, func(t *testing.T) {
 		r := startRelay(t, networkIn(eth.Electra))
 		r.refuseWith(auction.UnneededOn(auction.Hash{9}))
@@ -132,18 +130,54 @@ func TestNotEvenAnEarlierGatewayIsToldOutbidOfAnUnreadBid(t *testing.T) {
 			_, err = client.Submit(t.Context(), smallBid(r.network).SSZ())
 			require.NoError(t, err)
 			synctest.Wait()
-			said = string(heard.bytes)
-			require.Contains(t, said, "not_needed on 0x09")
+			require.Contains(t, string(heard.bytes), "not_needed on 0x09")
 			require.NoError(t, client.Close())
 		}
 	})
-	t.Run("and it takes the answer for a sign of life", func(t *testing.T) {
-		var breach error
-		if !strings.Contains(said, "outbid") {
-			breach = errors.New("of a beaten bid's answers, a v0.6.0 gateway counts only outbid")
+}
+
+// stallOfBeatenBids judges a healthy relay as a v0.6.0 gateway does: by how long bids wait with none saved or outbid.
+func stallOfBeatenBids(t *testing.T, dialer builder.Dialer) (breach error) {
+	t.Helper()
+	bubble.Test(t, func(t *testing.T) {
+		r := startRelay(t, networkIn(eth.Electra))
+		r.beatEveryBid(ethtest.Attributes(r.network, slot, ethtest.Hash("parent", 1), 0).ParentRoot)
+		dialer.DialContext, dialer.EndOnNewTerms, dialer.Receipts = bubble.Dial, true, true
+		client, err := dialer.Dial(t.Context(), "http://"+r.link.Addr().String(), ethtest.Builder(0))
+		require.NoError(t, err)
+		defer client.Close()
+		const bids = 50
+		bid, answers, beat := smallBid(r.network).SSZ(), make(chan auction.Code, bids), time.Tick(20*time.Millisecond)
+		var since time.Time
+		for sent, waiting := 0, 0; sent < bids; {
+			select {
+			case <-beat:
+				if sent, waiting = sent+1, waiting+1; waiting == 1 {
+					since = time.Now()
+				} else if quiet := time.Since(since); quiet > 400*time.Millisecond {
+					breach = fmt.Errorf("bids waited for %v with none saved or outbid", quiet)
+				}
+				go func() {
+					answer, _ := client.Submit(t.Context(), bid)
+					answers <- answer.Code
+				}()
+			case code := <-answers:
+				require.Contains(t, []auction.Code{auction.Outbid, auction.NotNeeded}, code)
+				if waiting--; code == auction.Outbid {
+					since = time.Now()
+				}
+			}
 		}
-		knownbug.Expect(t, "L19", breach)
 	})
+	return breach
+}
+
+func TestBeatenBidsDoNotMakeARelayLookStalledToAnEarlierGateway(t *testing.T) {
+	findsRoots := builder.Dialer{FindRoot: func(_ string, _ func() ([]builder.Piece, error), roots []builder.Hash) (builder.Hash, error) {
+		return roots[0], nil
+	}}
+	require.NoError(t, stallOfBeatenBids(t, findsRoots))
+	knownbug.Expect(t, "L19", stallOfBeatenBids(t, builder.Dialer{}))
 }
 
 type overheard struct {
