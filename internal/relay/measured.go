@@ -84,6 +84,12 @@ func (m measured) NextHeader(ctx context.Context, key auction.Key, parentRoot *a
 	return header, err
 }
 
+func (m measured) HasBid(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, held *eth.SignedBuilderBid) (bool, error) {
+	q := headers.Query{Key: key, Passed: true, Proposer: proposer, ParentRoot: parentRoot, RootOf: m.headers.parentRootOf, Held: new(held.Trace.Rank())}
+	bid, err := m.query(ctx, q)
+	return bid != nil, err
+}
+
 func (m measured) Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (p payload.Payload, err error) {
 	defer m.metrics.Delivery.Observe(time.Now(), &err)
 	// The only work that goes through the throttle is the check of the proposer's signature.

@@ -208,7 +208,7 @@ func (s *bidStream) run(ctx context.Context, socket *websocket.Conn, seen sight)
 
 // whyNotWinner is for a bid that was sent though the last moment has none. It may only have reached the other voters late.
 func (s *bidStream) whyNotWinner(ctx context.Context) auction.Code {
-	if now := s.look(ctx, false); now.err == nil && now.bid == nil {
+	if onSale, err := s.backend.HasBid(ctx, s.key, s.parentRoot, s.proposer, s.sent); err == nil && !onSale {
 		return auction.Replaced
 	}
 	return auction.Unavailable

@@ -156,6 +156,22 @@ func TestAStreamCallsNoBidReplacedThatIsStillOnSale(t *testing.T) {
 	})
 }
 
+func TestAStreamIsServedNoBidThatItWillNotSend(t *testing.T) {
+	sent, later := gloasBid(t, 1), gloasBid(t, 2)
+	inSlot(t, -1000, func(t *testing.T) {
+		onSale := sent
+		r := newGloasRelay(func(ms int) (*eth.SignedBuilderBid, error) {
+			if ms == -100 && onSale == sent {
+				onSale = later
+				return noBid(ms)
+			}
+			return onSale, nil
+		})
+		require.Equal(t, []string{"1 at -1000", "close 1013unavailable at -100"}, readAll(t, r.open(t)))
+		require.Equal(t, sent.Trace.Value, r.served.Load().Trace.Value)
+	})
+}
+
 func TestABidStreamIsRefusedBeforeItOpens(t *testing.T) {
 	inSlot(t, -11_000, func(t *testing.T) {
 		r, auth, stranger := newGloasRelay(noBid), authFor("relay.test"), ethtest.Attributes(gloas, gloasSlot.Slot, gloasSlot.ParentHash, 1)

@@ -3,6 +3,7 @@ package serve_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,6 +30,7 @@ type fakeBackend struct {
 	header   func(auction.Key, auction.PublicKey, time.Time) (*eth.SignedBuilderBid, error)
 	unblind  func(context.Context, *eth.SignedBlock, bool) (payload.Payload, error)
 	register func([]eth.Registration) error
+	served   atomic.Pointer[eth.SignedBuilderBid] // last, to a stream
 }
 
 func (*fakeBackend) Network() *eth.Network { return network }
@@ -71,5 +73,14 @@ func smallBid(builder int, value uint64) ethtest.Submission {
 }
 
 func (b *fakeBackend) NextHeader(ctx context.Context, key auction.Key, root *auction.Hash, proposer auction.PublicKey, asOf time.Time, _ *eth.SignedBuilderBid, _ bool) (*eth.SignedBuilderBid, error) {
-	return b.Header(ctx, key, root, proposer, asOf)
+	bid, err := b.Header(ctx, key, root, proposer, asOf)
+	if bid != nil {
+		b.served.Store(bid)
+	}
+	return bid, err
+}
+
+func (b *fakeBackend) HasBid(ctx context.Context, key auction.Key, root *auction.Hash, proposer auction.PublicKey, _ *eth.SignedBuilderBid) (bool, error) {
+	bid, err := b.Header(ctx, key, root, proposer, time.Time{})
+	return bid != nil, err
 }

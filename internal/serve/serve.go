@@ -33,6 +33,8 @@ type Backend interface {
 	Header(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error)
 	// NextHeader is Header for a stream, which has sent held. Only a new bid, or the last answer, counts as a request.
 	NextHeader(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time, held *eth.SignedBuilderBid, isLast bool) (*eth.SignedBuilderBid, error)
+	// HasBid reports whether such a stream would find a bid now. It serves none.
+	HasBid(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, held *eth.SignedBuilderBid) (bool, error)
 	// Unblind publishes a signed block, or from Gloas on its envelope. With reveal it also returns the payload,
 	// which will need transit to reach the proposer. It checks the signature through throttle.
 	Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (payload.Payload, error)

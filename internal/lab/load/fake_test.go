@@ -219,6 +219,11 @@ func (n *fakeNetwork) NextHeader(ctx context.Context, key auction.Key, root *auc
 	return n.Header(ctx, key, root, proposer, asOf)
 }
 
+func (n *fakeNetwork) HasBid(ctx context.Context, key auction.Key, root *auction.Hash, proposer auction.PublicKey, _ *eth.SignedBuilderBid) (bool, error) {
+	bid, err := n.Header(ctx, key, root, proposer, time.Time{})
+	return bid != nil, err
+}
+
 func (*fakeNetwork) BidCaps(auction.Slot) (eth.BidCaps, error) { return eth.BidCaps{}, nil }
 
 func (*fakeNetwork) Transactions(auction.Slot, auction.PublicKey, payload.Payload) {}
