@@ -8,7 +8,6 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 - After a pause of 9 s, a relay said `abandoned_parent` for a slot with no reorg, past its deadline. It [did not recur](bugs/x7-ancestor-called-abandoned.md) in 38 more.
 - Healthy relays refused some dated headers as unproved while another relay exited or flapped, on overloaded cores.
 - One bad blob delayed the unproven listed builders at its address by 0.5 to 1.7 s. Beaten bids seem to stay in the line for blobs, for up to 2.6 s.
-- Headers fell to a low bid for 20 to 250 ms, about a second after a pledge that had no verdict, while its builder kept lowering and simulations took 500 ms.
 - Four runs with two signed blocks, withheld payloads or failing disks at several voters sold half their slots or fewer.
 - An upgrade under kills had not raised the level after 16 slots.
 - With failing syncs, bids that were past `retention` were logged as corrupt.
@@ -16,11 +15,8 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 
 ## Read in the code
 
-- After nine Gloas blocks in a row with no payload, the parent's gas limit is not found (`maxWithheld`). With no simulator, bids that change the limit are then refused.
 - Nothing scrubs an archive's volumes, and a backup leaves out `sales/` and `evidence/`.
 - `roster withdraw` may drop edits to an installed file that is older than the roster in force.
-- A header that is never sent may be recorded as served (`whyNotWinner`).
-- Replacements wait for their signature check with no limit, which may matter with hundreds of builders.
 - Relays rely on three calls that the Beacon API has deprecated: the `head` event, v1 of `node/version`, and `GET blinded_blocks`. Lighthouse 9 sends `head` only as it imports a block.
 
 ## Explained
@@ -32,3 +28,8 @@ Testers (models) saw these once in a random run, or read them in the code. None 
   In three every relay had been down during a Gloas auction, and no node then vouched for its parent ([C15](bugs/c15-lost-preferences.md)).
 - A follower failed one read of a registration near a move of seats. Two followers then made 4,133 reads through eight moves, while the registration kept changing. None was out of date, and 30 got 503:
   29 within about 0.2 s of a move's agreement, and one 2.8 s after it, at the follower that had just got the seat. A voter that has accepted a successor [refuses the old roster's calls](../docs/dev/records.md#what-a-relay-acts-on), as it must.
+- Headers fell to a low bid for 20 to 250 ms after a pledge that had no verdict, while its builder kept lowering and simulations took 500 ms. A lowered bid goes whether or not its replacement is stored, unless it is the auction's last.
+  In the simulator, with a lowering every 100 ms, the low firm bid was served at 30 to 38 of 300 looks when every pledge passed, and at 30 to 71 when one had no verdict.
+  It was 119 to 136 if that one was a firm bid's, and 274 with no collateral. So the falls need no missing verdict. What one adds was not traced.
+- Replacements wait for their signature check with no time limit. Each stream has one check in the queue at most. With a fake clock, checks of 1 ms and a two-core relay's share, the longest wait was 55 ms for 16 streams that never rest,
+  1.2 s for 128 and 2.9 s for 300. It was not measured on running relays. A limit would refuse a lowering unchecked, and so leave the higher bid on sale.

@@ -10,6 +10,10 @@ If one relay has both bids, its cut comes before the higher one lands (`TestARef
 
 **Test.** `TestARefusedLoweringEndsABidThatAnotherRelayIsSimulating` is expected to fail.
 
+**Fixed in part.** If the refused offer also lowers a bid that its relay knows of, a cut is needed anyway. It now reaches up to the offer's own sequence, or to the next bid that is known to be no higher.
+`TestARefusedLoweringOfAStoredBidAlsoEndsOneThatAnotherRelayIsSimulating` fails without that. The cost is that it also ends a lower bid that only another relay knows of yet.
+The testers' cases have no such earlier bid, and still fail. So does `TestARefusedLoweringEndsABidThatAnotherRelayIsSimulatingThoughALowerOneStands`, in which no cut can end the higher bid and spare the lower.
+
 **Failed attempts.** Each passed that test, and left an auction without a bid that nobody had lowered.
 
 | A final refusal waited for a cut of | What failed |

@@ -9,4 +9,9 @@ Beside v0.6.0's relays those were 1, 0 and 1. Every answer was true, and the nex
 
 **Failed attempt.** A relay told such a gateway `outbid` with the root, as v0.6.0 did. Its status was then right at all 40 looks. But a tester (a model) saw it call 16 to 19 of 25 bids on another root `outbid`, which is worse, so that was undone.
 
-**Tests.** `TestNotEvenAnEarlierGatewayIsToldOutbidOfAnUnreadBid` keeps the answer true, and its last part is expected to fail.
+**Second failed attempt.** The relay asked such a gateway for each beaten payload, and so could say `outbid` truly. The stall no longer showed, but `TestABeatenBidIsNeverUploaded` failed. That is [L18](l18-beaten-uploads.md) again, which cost proposers their best bid.
+
+**Judged on paper.** Answering at once, with no wait for a quorum's news, would help only a gateway whose round trip is shorter than the time between its bids. A bid on a root that is announced a moment later would no longer be saved.
+
+**Tests.** `TestNotEvenAnEarlierGatewayIsToldOutbidOfAnUnreadBid` keeps the answer true. `TestBeatenBidsDoNotMakeARelayLookStalledToAnEarlierGateway` judges a relay by that gateway's rule, and is expected to fail.
+Its first form demanded `outbid` of the same answer that had to be `not_needed`, so it could never have passed.
