@@ -48,8 +48,7 @@ func TestAFirstBidThatTurnsOutSmallEndsTheRest(t *testing.T) {
 	}
 }
 
-// Queues show only once the bids have left, so after each lull the regions together send more than the cores can take.
-func TestRegionsTakeTurnsJustAfterAnOverload(t *testing.T) {
+func justOverloaded() *relay {
 	r := newRelay()
 	for wei := range uint64(8) {
 		r.carry(1+wei, largeBid, 10*ms)
@@ -57,6 +56,12 @@ func TestRegionsTakeTurnsJustAfterAnOverload(t *testing.T) {
 	r.allLateBy(20 * ms)
 	r.step(r.Tick)
 	r.lateBy(0)
+	return r
+}
+
+// Queues show only once the bids have left, so after each lull the regions together send more than the cores can take.
+func TestRegionsTakeTurnsJustAfterAnOverload(t *testing.T) {
+	r := justOverloaded()
 	r.wait(longestRest)
 	r.hear(3, &message.Valid{Bid: auction.Bid{Key: onSale, Rank: rank(20, 20)}})
 	r.hear(4, &message.Valid{Bid: auction.Bid{Key: onSale, Rank: rank(21, 21)}})
@@ -69,13 +74,7 @@ func TestRegionsTakeTurnsJustAfterAnOverload(t *testing.T) {
 
 // A want does not say how large its bid is, so any bid waits out the rest that large ones have earned.
 func TestABidIsGrantedSoonAfterAnOverloadHasEnded(t *testing.T) {
-	r := newRelay()
-	for wei := range uint64(8) {
-		r.carry(1+wei, largeBid, 10*ms)
-	}
-	r.allLateBy(20 * ms)
-	r.step(r.Tick)
-	r.lateBy(0)
+	r := justOverloaded()
 	var breach error
 	if waited := r.untilGranted(false); waited > time.Second {
 		breach = fmt.Errorf("a bid had no grant for %v, with every core idle", waited)
