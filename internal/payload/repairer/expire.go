@@ -42,6 +42,7 @@ func (r *Repairer) Expire(before auction.Slot) error {
 	if refs, _, err := disk.Refs(audited, before-1, 1); err == nil && len(refs) == 0 {
 		return r.delete(before)
 	}
+	r.warnOfDeletion(before)
 	r.recording.Lock()
 	defer r.recording.Unlock()
 	r.step(func(m *repair.Machine, _ time.Duration) { m.Damaged(repair.Span{First: audited, Last: before - 1}) })
@@ -52,10 +53,15 @@ func (r *Repairer) Expire(before auction.Slot) error {
 }
 
 func (r *Repairer) delete(before auction.Slot) error {
+	r.warnOfDeletion(before)
+	return r.config.Store.DeleteBefore(before)
+}
+
+// warnOfDeletion must come while the disk still counts as whole, or its traces will not count.
+func (r *Repairer) warnOfDeletion(before auction.Slot) {
 	if r.config.Deleting != nil && before > r.config.Store.KeepsFrom() {
 		r.config.Deleting(before)
 	}
-	return r.config.Store.DeleteBefore(before)
 }
 
 func (r *Repairer) archived(before auction.Slot) auction.Slot {
