@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -77,6 +78,25 @@ func asEdited(head *membership.File, path string) ([]byte, error) {
 		return nil, fmt.Errorf("the edits in %s do not fit version %d: %w", path, head.Version, err)
 	}
 	return text, nil
+}
+
+// checkOvertaken fails if a file that can no longer take over has settings that the roster in force lacks. Nothing shows which are the newer.
+func checkOvertaken(head *membership.File, installed *config.Roster, path string) error {
+	if installed.Network() != head.Network || installed.Version > head.Version {
+		return nil
+	}
+	agreed, err := config.ParseRoster("the roster in force", head.Document)
+	if err != nil {
+		return err
+	}
+	lines := func() []string { return strings.Split(string(agreed.File().Document), "\n") }
+	inForce := lines()
+	agreed.TakeEdits(installed)
+	if own := slices.DeleteFunc(lines(), func(line string) bool { return slices.Contains(inForce, line) }); len(own) > 0 {
+		return fmt.Errorf("%s has settings that version %d lacks:\n  %s\nSave what `tollgate roster show` prints, add any of these that you still want, and install that",
+			path, head.Version, strings.Join(own, "\n  "))
+	}
+	return nil
 }
 
 // choose installs a roster, and gives the relay the operator's word for it in place of any other.
@@ -200,6 +220,10 @@ func (c *rosterWithdrawCmd) Run(ctx context.Context) error {
 	path := settings.Roster
 	if approved, err := config.LoadRoster(path); err == nil && approved.Fingerprint() == head.Listing().Fingerprint {
 		return errors.New("this relay approves no change that has yet to be agreed: undo an agreed one with another")
+	} else if err == nil {
+		if err := checkOvertaken(head, approved, path); err != nil {
+			return err
+		}
 	}
 	text, err := asEdited(head, path)
 	if err != nil {

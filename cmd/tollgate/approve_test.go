@@ -97,3 +97,23 @@ func TestRenewingAnApprovalUndoesNoEdit(t *testing.T) {
 		require.Equal(t, address, installed.Relays[1].Address)
 	}
 }
+
+func TestWithdrawingDropsNoEditOfAFileThatWasOvertaken(t *testing.T) {
+	for address, refusal := range map[string]string{"b:1": "", "moved:1": "address = 'moved:1'"} {
+		atRelayA(t, "abc")
+		overtaken := writeRoster(t, "roster.toml", 1, "abd")
+		overtaken.Relays[1].Address = address
+		text, err := overtaken.Marshal()
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile("roster.toml", text, 0o600))
+		if err = (&rosterWithdrawCmd{memberFlags{"tollgate.toml"}}).Run(t.Context()); refusal == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, refusal)
+		}
+		installed, err := config.LoadRoster("roster.toml")
+		require.NoError(t, err)
+		require.Equal(t, address, installed.Relays[1].Address)
+		require.Equal(t, refusal == "", hasRelay(installed.File(), "c"))
+	}
+}
