@@ -170,7 +170,14 @@ func TestANetworkIsRestoredFromBackupsThatWereMadeWhileItRan(t *testing.T) {
 	s := n.save(t)
 	at := func(dir string) *shell { return &shell{t: t, dir: dir, temp: t.TempDir()} }
 	for _, relay := range n.Relays() {
+		stored, err := os.ReadDir(filepath.Join(n.Dir, relay.Name, "data"))
+		require.NoError(t, err)
 		require.Contains(t, at(filepath.Join(n.Dir, relay.Name)).run("backup --config relay.toml monday"), "is backed up in monday")
+		for _, entry := range stored {
+			if entry.IsDir() {
+				require.DirExists(t, filepath.Join(n.Dir, relay.Name, "monday", entry.Name()))
+			}
+		}
 		require.Equal(t, databasesIn(t, filepath.Join(n.Dir, relay.Name, "data")), databasesIn(t, filepath.Join(n.Dir, relay.Name, "monday")))
 	}
 	n.save(t)

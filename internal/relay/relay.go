@@ -86,6 +86,7 @@ type Relay struct {
 	payloads    *transfer.Endpoint
 	validation  *validation.Pipeline
 	tables      replicated.Group
+	scrubber    *replicated.Scrubber
 	registry    *registry.Registry
 	preferences *preferences.Table
 	stakeBook   *stakebook.Table
@@ -150,6 +151,7 @@ func (r *Relay) run(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	r.scrubber = &replicated.Scrubber{Group: &r.tables, AwaitLull: r.awaitLull, Unchecked: r.store.Unchecked(), Logger: r.log}
 	r.started.Store(true)
 	r.installRoster() // in case the file changed during the start
 	r.phase.Store(nil)
@@ -172,7 +174,7 @@ func (r *Relay) run(ctx context.Context) error {
 func (r *Relay) loops() []func(context.Context) {
 	return []func(context.Context){
 		r.beacon.FollowVotes, r.shareDuties, r.tendDisk, r.repairer.Run, r.monitor.Run, r.watchForHangs, r.linkTimer.Run, r.logRosters, r.awaitVerdict, r.recallSales,
-		r.registry.Run, r.preferences.Run, r.stakeBook.Run, r.builders.Run, r.ledger.Run, r.storyKeeper.Run, r.gossipBids, r.judgePayments, r.fixTermsAhead,
+		r.registry.Run, r.preferences.Run, r.stakeBook.Run, r.builders.Run, r.ledger.Run, r.scrubber.Run, r.storyKeeper.Run, r.gossipBids, r.judgePayments, r.fixTermsAhead,
 		func(ctx context.Context) { r.driver.run(ctx, r.beacon.CatchUp) },
 		func(ctx context.Context) { r.beacon.Follow(ctx, r.observe) },
 		func(ctx context.Context) {

@@ -59,7 +59,7 @@ func (r *Relay) status() status.Status {
 	for _, skew := range protocol.Skewed {
 		s.SkewedClocks = append(s.SkewedClocks, status.Skew{Relay: r.nameOf(skew.Peer), Ahead: status.InMillis(skew.Ahead)})
 	}
-	s.BeaconNodes, s.RepairPending, s.Validators = r.beacon.Status(), r.repairer.Pending()+r.tables.Pending()+r.ledger.Pending(), r.registry.Count()
+	s.BeaconNodes, s.RepairPending, s.Validators = r.beacon.Status(), r.repairer.Pending()+r.tables.Pending()+r.ledger.Pending()+r.scrubber.Pending(), r.registry.Count()
 	r.driver.inspect(func(l *membership.Epochs, _ node.Time) {
 		if l.LacksWitness() {
 			s.RepairPending++

@@ -120,7 +120,15 @@ func (d *DB) Snapshot(root, dir string) error {
 		return fmt.Errorf("the database in %s is outside %s", d.config.Dir, root)
 	}
 	return d.Write(func(db *pebble.DB) error {
-		return db.Checkpoint(d.files.PathJoin(dir, place), pebble.WithFlushedWAL())
+		copied := DB{config: Config{Dir: d.files.PathJoin(dir, place)}, files: d.files, log: d.log}
+		tally, err := Get(db, []byte(tallyName))
+		if err == nil {
+			err = db.Checkpoint(copied.config.Dir, pebble.WithFlushedWAL())
+		}
+		if err == nil && tally != nil {
+			copied.writeNote(tallyName, tally) // or damage in the copy's log would pass for its end
+		}
+		return err
 	})
 }
 

@@ -28,6 +28,9 @@ const (
 	heldDir = bidsDir + "/backup.held"
 )
 
+// plainDirs have files that are no part of a database. A relay makes each as it first needs it.
+var plainDirs = []string{"sales", "evidence", "slots"}
+
 // Snapshot is the relay's part. Each function is given the folder in which to put its databases.
 func Snapshot(dataDir string, bids func(dir string) error, tables func(root, dir string) error) error {
 	dir := filepath.Join(dataDir, snapshotDir)
@@ -108,9 +111,12 @@ func (j *Job) Run(ctx context.Context) (err error) {
 	for _, step := range []func() error{
 		func() error { return j.copy(ctx, source{root: j.DataDir, live: true}, ".") },
 		func() error { return j.copy(ctx, source{root: j.DataDir, live: true}, bidsDir) },
+		// A sale may be deleted once it has a row, so these come before the tables.
+		func() error { return j.copyPlainDirs(ctx) },
 		// Retention may delete a pack just after the snapshot, and a bid may begin one just before it.
 		j.holdPacks, j.Snapshot, j.holdPacks,
 		func() error { return j.copy(ctx, source{root: snapshot, deep: true}, ".") },
+		func() error { return fs.WalkDir(os.DirFS(snapshot), ".", j.checkDatabase) },
 		func() error { return j.copyPacks(ctx, filepath.Join(snapshot, bidsDir)) },
 		func() error { return kv.SyncTree(vfs.Default, j.partial) },
 		func() error { return os.Rename(j.partial, to) },
@@ -120,6 +126,26 @@ func (j *Job) Run(ctx context.Context) (err error) {
 		}
 	}
 	return kv.SyncDir(vfs.Default, filepath.Dir(to))
+}
+
+func (j *Job) copyPlainDirs(ctx context.Context) (err error) {
+	for _, dir := range plainDirs {
+		if err == nil && exists(filepath.Join(j.DataDir, dir)) {
+			err = j.copy(ctx, source{root: j.DataDir, live: true}, dir)
+		}
+	}
+	return err
+}
+
+// checkDatabase reads the backup's copy of one of the snapshot's folders, if that is a database.
+func (j *Job) checkDatabase(dir string, entry fs.DirEntry, err error) error {
+	if err != nil || !entry.IsDir() {
+		return err
+	}
+	if err = kv.CheckCopy(filepath.Join(j.partial, dir)); kv.IsCorruption(err) {
+		return fmt.Errorf("%s is damaged: restart the relay, and back up again once repair is done: %w", filepath.Join(j.DataDir, dir), err)
+	}
+	return err
 }
 
 // source says how to copy a folder.
