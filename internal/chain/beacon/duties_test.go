@@ -175,7 +175,7 @@ func TestTheDutiesEpochGoesByTwoOfTheClockThePeersAndTheNode(t *testing.T) {
 }
 
 func TestOnlyANodeWithoutVersion2GivesVersion1sDutiesInGloas(t *testing.T) {
-	for status, fallsBack := range map[int]bool{http.StatusNotFound: true, http.StatusServiceUnavailable: false, http.StatusTooManyRequests: false} {
+	for status, fallsBack := range map[int]bool{http.StatusNotFound: true, http.StatusUnauthorized: true, http.StatusForbidden: true, http.StatusServiceUnavailable: false, http.StatusTooManyRequests: false} {
 		synctest.Test(t, func(t *testing.T) {
 			plan := newPlan(t, chain.Script{SlotsPerEpoch: 2, GloasEpoch: 1}, 1)
 			_, node := startNode(t, plan, chain.ServerOptions{})

@@ -214,7 +214,7 @@ func (n *node) duties(ctx context.Context, network *eth.Network, epoch uint64) (
 	if inGloas {
 		err = ask(2)
 	}
-	if !inGloas || lacksCall(err) {
+	if !inGloas || lacksCall(err) || hasStatus(err, http.StatusUnauthorized) || hasStatus(err, http.StatusForbidden) { // a proxy may bar the path
 		err = ask(1)
 	}
 	if err != nil {
