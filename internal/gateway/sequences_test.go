@@ -218,7 +218,10 @@ func TestARefusedReplacementHidesNoLowering(t *testing.T) {
 		for _, wei := range []uint64{300, 301, 10, 999} {
 			bids = append(bids, builder.Bid{Trace: newBid(r.network, wei, ethtest.NewBody(eth.Electra, 1, 2000, 0)).Trace.Encoded().Trace})
 		}
-		require.Equal(t, []auction.Code{auction.Outbid, auction.StaleSequence, auction.Outbid, auction.BuilderNotAllowed}, sendBurst(t, r, bids...))
+		require.Equal(t, []auction.Code{auction.Outbid, auction.Outbid, auction.Outbid, auction.BuilderNotAllowed}, sendBurst(t, r, bids...))
+		raise, low, refused := bids[1], bids[2], bids[3]
+		require.Equal(t, []auction.Code{auction.Outbid, auction.StaleSequence, auction.Outbid, auction.Outbid, auction.Outbid, auction.BuilderNotAllowed, auction.BuilderNotAllowed},
+			sendBurst(t, r, bids[0], low, raise, raise, raise, raise, refused, refused)[1:], "the lowest and the latest few have a turn")
 		bids[2].Trace = newBid(r.network, 2000, ethtest.NewBody(eth.Electra, 1, 2000, 0)).Trace.Encoded().Trace
 		require.Equal(t, auction.StaleSequence, sendBurst(t, r, bids[1:]...)[1], "the refused bid lowers it")
 	})

@@ -25,6 +25,9 @@ var (
 // checkEvery keeps a stream's checks of replacements to about a tenth of a core for each parent.
 const checkEvery = 10 * time.Millisecond
 
+// maxRevealed bounds the checks that a builder costs whose every bid is refused.
+const maxRevealed = 4
+
 // signatureLimit is the time of any upload.
 const signatureLimit = 2 * time.Second
 
@@ -78,14 +81,29 @@ func (s *session) latestSigned(ctx context.Context, offers []*Offer) (signed []*
 	return signed
 }
 
-// answerHidden gives the lowest a turn of its own if a replacement that is no lower was refused. It does not block.
-func (s *session) answerHidden(ctx context.Context, hidden []*Offer, replacement *Offer, why error) {
+// answerHidden gives offers turns of their own if a replacement that is no lower was refused:
+// the latest few, which may yet stand, and the lowest, which ends most. It does not block.
+func (s *session) answerHidden(ctx context.Context, latestFirst []*Offer, replacement *Offer, why error) {
 	byValue := func(a, b *Offer) int { return bytes.Compare(a.Trace.Value[:], b.Trace.Value[:]) }
-	if lowest := slices.MinFunc(hidden, byValue); errors.Is(why, errOutnumbered) && byValue(lowest, replacement) <= 0 {
-		hidden = slices.DeleteFunc(hidden, func(offer *Offer) bool { return offer == lowest })
-		go func() { s.api.backend.Bid(ctx, s.latestSigned(ctx, []*Offer{lowest})...) }()
+	var revealed []*Offer
+	lowest := slices.MinFunc(latestFirst, byValue)
+	for _, offer := range latestFirst {
+		if errors.Is(why, errOutnumbered) && byValue(offer, replacement) <= 0 && (len(revealed) < maxRevealed || offer == lowest) {
+			revealed = append(revealed, offer)
+		} else {
+			s.turnAway(why, offer)
+		}
 	}
-	s.turnAway(why, hidden...)
+	if len(revealed) == 0 {
+		return
+	}
+	go func() {
+		var signed []*Offer
+		for _, offer := range slices.Backward(revealed) {
+			signed = append(signed, s.latestSigned(ctx, []*Offer{offer})...)
+		}
+		s.api.backend.Bid(ctx, signed...)
+	}()
 }
 
 // whyReplaced answers a bid by what became of its replacement, since replaced promises that earlier bids are gone.
@@ -102,11 +120,9 @@ func (s *session) whyReplaced(replacement error) error {
 	return errOutnumbered
 }
 
-func (s *session) turnAway(err error, offers ...*Offer) {
-	for _, offer := range offers {
-		s.api.backend.TurnedAway(offer, err)
-		offer.Answer(err)
-	}
+func (s *session) turnAway(err error, offer *Offer) {
+	s.api.backend.TurnedAway(offer, err)
+	offer.Answer(err)
 }
 
 // checkSignature fetches an offer whose trace has none.
