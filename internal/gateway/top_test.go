@@ -76,6 +76,17 @@ func TestTopBidsGoOnWhenTheirRelayFails(t *testing.T) {
 	}
 }
 
+func TestASilentRelayKeepsNoNewSubscriberWaiting(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f, first, second := startPair(t, gateway.Config{})
+		second.setTop(t, 100)
+		first.link.freeze(t)
+		start := time.Now()
+		f.watchTop(t)(100)
+		require.Less(t, time.Since(start), 200*time.Millisecond)
+	})
+}
+
 func TestTopBidsGoOnWhileAnyOneRelayGivesThem(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		network := networkIn(eth.Electra)

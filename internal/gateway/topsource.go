@@ -31,23 +31,37 @@ type topSources struct {
 	open map[*stream]*builder.Client
 	// refusedAt has the relays that last would not give top bids.
 	refusedAt map[*link]time.Time
-	merge     topMerge
+	// Each dial has a goroutine, so that a silent relay holds up no other.
+	dialling map[*link]chan dialled
+	merge    topMerge
+}
+
+type dialled struct {
+	beside *stream
+	client *builder.Client
+	err    error
 }
 
 // followTop takes top bids from the relays that can serve, until ctx ends or none has given them for a while,
 // as when the gateway's own builder is blocked. The last frame could not be taken back then.
 func (g *Gateway) followTop(ctx context.Context, changed func(builder.TopBid)) {
-	t := &topSources{open: map[*stream]*builder.Client{}, refusedAt: map[*link]time.Time{}, merge: topMerge{changed: changed}}
+	t := &topSources{open: map[*stream]*builder.Client{}, refusedAt: map[*link]time.Time{}, dialling: map[*link]chan dialled{}, merge: topMerge{changed: changed}}
 	defer t.leave(func(*stream) bool { return true })
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	workedAt := time.Now()
 	for ok := true; ok; ok = wait.For(ctx, topCheckEvery) {
+		t.collect()
 		heard := slices.DeleteFunc(g.streams(), (*stream).check)
 		// A silent relay is left only for one that works.
 		replaced := slices.ContainsFunc(heard, func(s *stream) bool { return t.open[s] != nil && t.open[s].Err() == nil })
 		if replaced {
 			workedAt = time.Now()
 		} else if time.Since(workedAt) > topOutageLimit {
-			return
+			if len(t.dialling) == 0 {
+				return
+			}
+			continue
 		}
 		t.leave(func(s *stream) bool { return t.open[s].Err() != nil || replaced && !slices.Contains(heard, s) })
 		askAgain := t.merge.catchUp(time.Now())
@@ -60,15 +74,36 @@ func (g *Gateway) followTop(ctx context.Context, changed func(builder.TopBid)) {
 
 func (t *topSources) take(ctx context.Context, s *stream, othersWork bool) {
 	since := time.Since(t.refusedAt[s.link])
-	if t.open[s] != nil || since < redialEvery || othersWork && since < restTime {
+	if t.open[s] != nil || t.dialling[s.link] != nil || since < redialEvery || othersWork && since < restTime {
 		return
 	}
-	client, err := s.link.dial(ctx, builder.Dialer{OnTopBid: func(top builder.TopBid) { t.merge.take(s.link, top) }, EndOnNewTerms: true})
-	if err != nil {
-		t.refusedAt[s.link] = time.Now()
-		return
+	ended := make(chan dialled)
+	t.dialling[s.link] = ended
+	go func() {
+		client, err := s.link.dial(ctx, builder.Dialer{OnTopBid: func(top builder.TopBid) { t.merge.take(s.link, top) }, EndOnNewTerms: true})
+		select {
+		case ended <- dialled{s, client, err}:
+		case <-ctx.Done():
+			if err == nil {
+				client.Close()
+			}
+		}
+	}()
+}
+
+// collect takes in the dials that have ended.
+func (t *topSources) collect() {
+	for l, ended := range t.dialling {
+		select {
+		case d := <-ended:
+			if delete(t.dialling, l); d.err != nil {
+				t.refusedAt[l] = time.Now()
+			} else {
+				t.open[d.beside] = d.client
+			}
+		default:
+		}
 	}
-	t.open[s] = client
 }
 
 func (t *topSources) leave(unwanted func(*stream) bool) {
