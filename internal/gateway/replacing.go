@@ -75,7 +75,12 @@ func (o *offer) isReplaced() bool {
 	return o.sequence != 0 && latest.key == o.trace.Key() && latest.sequence > o.sequence
 }
 
-// suits reports whether a stream has the terms by which obey decided.
+func takesVoid(s *stream) bool { return s.Terms().Void }
+
+// suits reports whether a stream has the terms by which obey decided. A flawed bid goes where it can lower others, if it can anywhere.
 func (o *offer) suits(s *stream) bool {
+	if o.flaw != nil && !takesVoid(s) && slices.ContainsFunc(o.account.streams(), takesVoid) {
+		return false
+	}
 	return (o.sequence == 0 || s.Terms().Replacing) && (!o.onConsent || listsConsent(s))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/chain/hydration"
@@ -117,4 +118,22 @@ func TestALowerBidThatTheGatewayRefusesStillReachesTheRelay(t *testing.T) {
 	}
 	r.refuseWith(auction.NoMajority)
 	f.Post(t, wholebody.Path, withHeader(numbered(9), wholebody.BidTypeHeader, "native"), commonBid(r.network, 0, 1).SSZ()).RequireRefusal(t, http.StatusServiceUnavailable, auction.Unavailable)
+}
+
+func TestALowerBidThatTheGatewayRefusesGoesToAnUpgradedRelay(t *testing.T) {
+	for upgraded := range 3 { // the last is neither
+		bubble.Test(t, func(t *testing.T) {
+			network := networkIn(eth.Gloas)
+			relays := []*relay{startRelay(t, network), startRelay(t, network)}
+			for i, r := range relays {
+				r.link.hidesVoid.Store(i != upgraded)
+				r.refuseWith(auction.Refuse(auction.BadPayload, "no block"))
+			}
+			f := startGateway(t, gateway.Config{}, relays...)
+			f.Post(t, wholebody.Path, withHeader(sendNumbered, wholebody.BidTypeHeader, "native"), commonBid(network, 0, 10).SSZ()).RequireRefusal(t, http.StatusBadRequest, eth.WrongBidType)
+			for i, r := range relays {
+				require.Equal(t, i == upgraded, r.offers.Load() > 0)
+			}
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
 	"math"
@@ -182,6 +183,8 @@ type link struct {
 	pace atomic.Pointer[func(bytes int)]
 	// thawed, if set, is closed once bytes may flow.
 	thawed atomic.Pointer[chan struct{}]
+	// hidesVoid takes that term out of the relay's welcome, as v0.6.0 has none.
+	hidesVoid atomic.Bool
 
 	mu   sync.Mutex
 	open []net.Conn
@@ -232,6 +235,9 @@ func (l *link) carry(to, from net.Conn, count *atomic.Int64) {
 		}
 		if thawed := l.thawed.Load(); thawed != nil {
 			<-*thawed
+		}
+		if l.hidesVoid.Load() && count != &l.sent {
+			copy(buffer, bytes.ReplaceAll(buffer[:n], []byte("void"), []byte("none")))
 		}
 		count.Add(int64(n))
 		if _, lost := to.Write(buffer[:n]); err != nil || lost != nil {
