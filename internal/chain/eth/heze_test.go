@@ -80,8 +80,13 @@ func TestKeyRequestsAreInTheBlockHashAndHaveLimits(t *testing.T) {
 	}
 }
 
-func FuzzHezeBlock(f *testing.F) {
-	x := newFixture(eth.Heze, 2000, 0)
+func FuzzGloasBlock(f *testing.F) { fuzzBlock(f, eth.Gloas) }
+
+func FuzzHezeBlock(f *testing.F) { fuzzBlock(f, eth.Heze) }
+
+func fuzzBlock(f *testing.F, fork eth.Fork) {
+	f.Helper()
+	x := newFixture(fork, 2000, 0)
 	_, offered := x.offer(f, x.submit(), eth.NoCap, true)
 	signed := offered.SignBlock(x.network, x.attributes)
 	f.Add(signed.SSZ(), true)
@@ -93,7 +98,7 @@ func FuzzHezeBlock(f *testing.F) {
 			requireRefusal(t, err, auction.Malformed, "signed beacon block")
 			return
 		}
-		again, err := ethtest.ParseBeaconBlock(eth.Heze, block.SSZ())
+		again, err := ethtest.ParseBeaconBlock(fork, block.SSZ())
 		require.NoError(t, err)
 		require.Equal(t, again.Root(), block.Root)
 	})

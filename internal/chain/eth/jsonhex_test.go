@@ -8,6 +8,7 @@ import (
 	"testing/iotest"
 
 	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
@@ -52,4 +53,15 @@ func digests(items []hexBytes) (names []string) {
 		names = append(names, payload.NewPiece(item).Name.String())
 	}
 	return names
+}
+
+func TestOnlyHexDigitsAreLifted(t *testing.T) {
+	for c := range 256 {
+		text := []byte(`"0x` + strings.Repeat("0", runDigits) + `"`)
+		text[100] = byte(c)
+		lifter := newHexLifter(bytes.NewReader(text))
+		err := json.UnmarshalRead(lifter, new(blobHex), json.WithUnmarshalers(onHex[blobHex](lifter, func(submission.Rope) {})))
+		lifter.release()
+		assert.Equal(t, strings.IndexByte("0123456789abcdefABCDEF", byte(c)) >= 0, err == nil, "byte %#x", c)
+	}
 }

@@ -119,6 +119,10 @@ func requireBodyRoundTrips(t *testing.T, body []byte) {
 	if offer, err := stream.ParseTransactionsOffer(body); err == nil {
 		require.Equal(t, body, offer.Record().Body)
 	}
+	require.True(t, bytes.HasPrefix(body, stream.SplitBid(body).SignedTrace))
+	if named, err := stream.ParseAuction(body); err == nil {
+		require.Equal(t, body, named.Record().Body)
+	}
 	if challenge, err := stream.ParseChallenge(body); err == nil {
 		require.Equal(t, body, challenge.Record().Body)
 	}
