@@ -24,3 +24,6 @@ A bid's deadline counts from the relay's freshness, so the better bid fell due b
 
 **Second fix.** Commands and revocations wait their turn, so that all relays together make at most 4,000 a second. `TestARelayMakesNoMoreThanItsShareOfDecisions` failed without that.
 `TestPacedDecisionsStopNoSale` stores 60,000 at that pace. `TestNoBurstOfNoticesIsLargeEnoughToStopASale` stores them at once, and is still expected to fail. A founding file's builders are not paced, as nothing is on sale yet.
+
+**Failed attempt.** The second page was given 32 MiB. That test then passed, even with 200,000 notices, but only because the simulator charges nothing for a reply's size.
+Those are 20 MB for each relay that asks, which is 640 ms at the rate that it gives a bid's payload, and near the largest message that the transport takes. It was not kept.
