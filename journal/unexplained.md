@@ -22,6 +22,9 @@ Of 37,000 fresh seeds, 25,500 ran at 9bd3c775 and 11,500 at 8ec93e80. Three fail
 | 8022 | `af91a5e` | `fair`: under a flood, an unlisted builder's bid is saved after 1.33 s, and the limit is 1.2. It was the only failure in 1,200 flood seeds |
 | 250008110486 | 03c9755b | `progress`: after relays were starved, a scheduler gave a small bid no grant for 1.4 s. Two later fixes to its [rest](bugs/s10-collapse.md) fit that, but they change how the seed plays |
 
+Four fresh seeds of c3ed6385 are explained, and still fail, since no check was changed. Two are [C6](bugs/c6-overruled-attributes.md), and one is [a true answer](bugs/e22-outbid-after-a-wait.md).
+In 1500041010044 (`P7-stands`) a relay passed over a suspect builder's bid, as P7 allows. The check wants every relay to know of the suspicion, and the others did 2 to 8 ms later.
+
 ## Small faults that a tester found with the manual alone
 
 - A roster whose accented name was decomposed by hand has another fingerprint, since stored fingerprints must not change. `roster assemble` writes the composed form, and `roster validate` points out the other.

@@ -4,10 +4,11 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // No payload waits for a disk, so a loss of power can take every word of a sale. A voter that has lost its memory
-// knows in which slots that can be. If the chain has a stored bid's block there, and no quorum can deny selling it, it gets a row that says so.
+// knows in which slots that can be. If the chain has a stored bid's block there, and a quorum cannot deny selling it, it gets a row that says so.
 
 // claimSlots is how many slots of the window can have claims.
 const claimSlots = 3
@@ -38,12 +39,15 @@ func (d *Deliverer) account(u *unrecorded) (over bool) {
 	s := u.search
 	hasRow := s.anyReply(func(reply *message.Located) bool { return reply.Delivered != auction.Hash{} })
 	heard := d.Due(s.question.Asked.At+recordPatience) && s.replied(d.Self.ID) && d.Roster.IsQuorum(s.replied)
+	// A sale has a quorum's votes, and any one of those voters that remembers it records it.
+	mayBeLost := d.Roster.IsQuorum(func(id roster.RelayID) bool { return !s.sure(id) })
+	lost := heard && d.Roster.IsQuorum(func(id roster.RelayID) bool { return s.replied(id) && !s.sure(id) })
 	switch {
-	case hasRow || d.Roster.IsQuorum(s.sure) || heard && s.isEmpty():
+	case hasRow || !mayBeLost || heard && s.isEmpty():
 		d.Emit(Keep{Sale: u.Sale, NoLonger: true})
-	case heard && len(s.bids) > 0:
+	case lost && len(s.bids) > 0:
 		d.Emit(PerhapsDelivered{s.bids[0]})
-	case heard:
+	case lost:
 		if bid := d.traceOf(s.copies); bid != nil {
 			d.Emit(PerhapsDelivered{bid})
 		}

@@ -1,13 +1,16 @@
 package delivery
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 func TestAPublicBlockIsPerhapsDeliveredOnlyIfNobodyKnows(t *testing.T) {
@@ -32,4 +35,39 @@ func TestAPublicBlockIsPerhapsDeliveredOnlyIfNobodyKnows(t *testing.T) {
 		require.Equal(t, name != "forgotten", len(emitted[Keep](b)) == 1, name)
 		require.Empty(t, b.unrecorded, name)
 	}
+}
+
+func TestASilentVoterIsNotTakenToHaveForgottenASale(t *testing.T) {
+	b := newBench().asVoter()
+	b.step(func() {
+		b.Kept(Forgotten(key.Slot)[0])
+		b.Recalled(key.Slot, bidOf(1).Rank.BlockHash)
+	})
+	question := *sent[*message.Locate](b)[0]
+	for _, id := range []roster.RelayID{b.Self.ID, 0, 1, 2, 3, 4, 5} {
+		reply := &message.Located{Locate: question, OnDisk: []auction.Bid{*bidOf(1)}, Sure: id/3 == 1}
+		b.step(func() { b.Receive(host.Direct(id), reply) })
+	}
+	b.runFor(2 * recordLimit)
+	require.Empty(t, emitted[PerhapsDelivered](b))
+	require.Empty(t, emitted[Keep](b))
+	require.Len(t, b.unrecorded, 1, "it looks again")
+}
+
+func TestASupposedSaleOfABlockWithTwoValuesStatesNeither(t *testing.T) {
+	b := newBench().asVoter()
+	b.step(func() {
+		b.Kept(Forgotten(key.Slot)[0])
+		b.Recalled(key.Slot, bidOf(1).Rank.BlockHash)
+	})
+	b.step(func() { b.Receive(host.Direct(b.Self.ID), &message.Located{Locate: *sent[*message.Locate](b)[0]}) })
+	b.votersHold(message.Located{}, bidOf(1), bidOf(2))
+	b.runFor(2 * recordPatience)
+	rows := emitted[PerhapsDelivered](b)
+	require.Len(t, rows, 1)
+	var breach error
+	if rows[0] == (PerhapsDelivered{Bid: rows[0].Bid}) {
+		breach = errors.New("nothing marks the row's value as one of two")
+	}
+	knownbug.Expect(t, "T11", breach)
 }

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
 
 func TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver(t *testing.T) {
@@ -63,6 +65,36 @@ func TestAnOrphanedBlockIsRecordedThoughSlowDisksLosePowerAsItIsPublished(t *tes
 		}
 	})
 	knownbug.Expect(t, "X11", breach)
+}
+
+// sellElsewhere has a bid's block go on the chain through another relay, and a region reboot in its slot.
+func (s story) sellElsewhere(meanwhile func()) error {
+	b := s.save(s.open(1), 5, usEast)
+	stopping(powerLoss).strike(s.world, in(tokyo), ms)
+	s.runFor(6 * s.slotDuration)
+	meanwhile()
+	for _, r := range s.voters(tokyo) {
+		r.process.stepAfter(0, node.Recalled{Slot: 1, BlockHash: b.Rank.BlockHash})
+	}
+	if s.runFor(3 * time.Second); len(s.perhapsSold()) > 0 {
+		return errors.New("a block that this network never sold has a delivered row")
+	}
+	return nil
+}
+
+func TestABlockSoldElsewhereHasNoRowAfterOneRebootAndACut(t *testing.T) {
+	tell(t, func(s story) {
+		require.NoError(t, s.sellElsewhere(func() { s.partition(in(euWest, euNorth), time.Minute) }))
+	})
+}
+
+func TestABlockSoldElsewhereHasNoRowAfterOneRebootAndRestarts(t *testing.T) {
+	tell(t, func(s story) {
+		knownbug.Expect(t, "X11", s.sellElsewhere(func() {
+			stopping(crash).strike(s.world, in(euWest, euNorth), ms)
+			s.runFor(rejoinLimit)
+		}))
+	})
 }
 
 func (s story) perhapsSold() (all []*bid) {

@@ -1,0 +1,19 @@
+# E24: one reboot listed a block that another relay had sold (partly fixed)
+
+**Found by** a tester (a model), on running relays of c3ed6385. [X11's](x11-no-row-after-an-outage.md) fix caused it.
+
+**How it showed.** A block was bid here and sold elsewhere, and one voter of three rebooted in its slot. Another was cut off later. Every relay then listed the block as delivered, with `sale_inferred`.
+
+**Cause.** The row was written unless a quorum denied the sale, so a silent voter counted as one that had forgotten.
+
+**Fix.** A sale has a quorum's votes, so the row now needs a quorum that replies and cannot deny it. While a silent voter decides that, the voter looks again later. The tester's case passes.
+
+**Tests.** `TestASilentVoterIsNotTakenToHaveForgottenASale` and `TestABlockSoldElsewhereHasNoRowAfterOneRebootAndACut`. Both failed first.
+
+**Cost.** After a true loss of power, the row waits until a quorum of the voters that lost it is back.
+
+**What is left,** under X11 and T11. The same tester showed both.
+
+- A voter that has only restarted since cannot deny the sale either. So one reboot gives the row if most regions restart before that voter asks. `TestABlockSoldElsewhereHasNoRowAfterOneRebootAndRestarts` is expected to fail.
+  No field of a reply tells a restart from a reboot once the slot has left the window. A new one would, and was not built.
+- Such a row has the highest value at which its block was bid, with `value_inferred`, and never `likely_value`. `TestASupposedSaleOfABlockWithTwoValuesStatesNeither` is expected to fail. That needs a new mark in stored rows, which was not built.
