@@ -641,3 +641,25 @@ Nobody had seen these five tests fail. Each passes at 940fbcf1, and fails with i
 | M27 | `TestTheStakeOnOfferIsThatOfABranchThatCameBack` | The stake on offer is 70 gwei in place of 80 |
 
 The test of look-ups sets `InTouch` itself, and M27's calls `Follow` itself. So neither covers the line in `internal/relay` that turns its fix on.
+
+## c3ed6385, 27ace175 and 0357c81f
+
+A second reader (a model) judged these at 69b7940c.
+
+| Change | Finding |
+|---|---|
+| `TestTroubleThatStopsNoRelayIsStillNamed` bids until the reason is named | Its assertion and its minute are the same. It now lets another reason come first, which the old one was wrong to forbid: status gives the later slot's cause, and one stale moment changes that. A test in `internal/ops/slots` still fixes the first reason given. This was read and not run, and the failed run's log was not seen |
+| `-race-relays`, for relays and gateways | As strict. A race planted in the relay through an overlay failed a test with the flag, by exit status 66, and passed without it. By the code, a gateway's exit status fails its test too. As before, a race in a relay that is being stopped fails nothing |
+| `-race-relays`, for the test's own process | Weaker, as [its entry](bugs/n-race-harness.md) says. The lab and the Go client lose the detector there. Plain `-race` no longer gives it to the relays |
+| The tests that it skips | None starts `checked`. They are the callers of `play`, and the tests of the floods, the largest block and the roster under load. CI's first run has them all. Except for the floods, each now runs once where it ran twice, so a rare failure has one chance fewer to show |
+| 0357c81f | Stricter. It adds five tests, and changes no checker or earlier test. Only those stories set `unfit`, so no seed's workload changes. E22's and E23's tests pass, and fail with their fixes taken out. E21's shows its bug |
+
+**Neither of CI's two failures is explained.** It is true that their relays had no detector. That the detector in the test's process caused them is inferred. For the roster's test, nothing that CI kept rules out a relay's bug.
+
+The silent mock nodes may have been one stall and not three, since a network's nodes all wait for one check of a body in `checkedBlocks.once`. No lock is held across that check. Two relays still had posts open when the nodes were closed, and no fault of theirs was seen.
+
+| Guess at the stall | Finding |
+|---|---|
+| Many goroutines slow the check of blobs under the detector | No. Two blobs took 48 to 73 ms beside 0 to 3,000 that woke on timers |
+| `pauseCollector` changes the collector for the whole process | It does, in the roster's test. But that test's load began about two minutes after the stall |
+| Other tests with blobs get in the way | Not shown. The test passed one run beside three of them with `-race`, on two cores with `GOMAXPROCS=32`. Contention between 32 real cores was not tried |
