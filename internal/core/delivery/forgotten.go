@@ -43,14 +43,10 @@ func (d *Deliverer) account(u *unrecorded) (over bool) {
 	mayBeLost := d.Roster.IsQuorum(func(id roster.RelayID) bool { return !s.sure(id) })
 	lost := heard && d.Roster.IsQuorum(func(id roster.RelayID) bool { return s.replied(id) && !s.sure(id) })
 	switch {
-	case hasRow || !mayBeLost || heard && s.isEmpty():
+	case hasRow || !mayBeLost || heard && len(s.bids) == 0: // a copy that is only staged may have failed
 		d.Emit(Keep{Sale: u.Sale, NoLonger: true})
-	case lost && len(s.bids) > 0:
-		d.Emit(PerhapsDelivered{s.bids[0]})
 	case lost:
-		if bid := d.traceOf(s.copies); bid != nil {
-			d.Emit(PerhapsDelivered{bid})
-		}
+		d.Emit(PerhapsDelivered{s.bids[0]})
 	case d.Due(s.question.Asked.At + recordLimit):
 		u.search = nil
 		return false

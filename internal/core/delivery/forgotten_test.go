@@ -22,6 +22,7 @@ func TestAPublicBlockIsPerhapsDeliveredOnlyIfNobodyKnows(t *testing.T) {
 		"remembered": {message.Located{Sure: true}, []*auction.Bid{bidOf(1)}},
 		"recorded":   {message.Located{Delivered: bidOf(1).ID}, []*auction.Bid{bidOf(1)}},
 		"never bid":  {},
+		"unchecked":  {reply: message.Located{Staged: []auction.Bid{*bidOf(1)}}},
 	} {
 		b := newBench().asVoter()
 		b.step(func() {
