@@ -73,6 +73,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		return closeAll, err
 	}
 	closers = append(closers, r.store.Close)
+	foundWholeFrom := r.store.WholeFrom()
 
 	var epochs *membership.Epochs
 	var intact bool
@@ -150,7 +151,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.driver = newDriver(epochs, r.now, r.notices.collect, r.perform, r.expose, r.transport.Gather)
 	r.validation = r.newValidation()
 
-	if err := patiently(r.openReporting); err != nil {
+	if err := patiently(func() error { return r.openReporting(foundWholeFrom) }); err != nil {
 		return closeAll, err
 	}
 	r.dataDir.TablesTold()

@@ -8,4 +8,4 @@
 
 **Test.** `TestRowsCountThoughTheirBidsWereLostAfterwards` and `TestAFirstHolderAndALastOneMakeNoQuorum`.
 
-**Cost and what is left.** A backup does not vouch for the last slot that closed before it. One that v0.6.0 made has no such record, and still leaves the gap.
+**Cost and what is left.** A backup does not vouch for the last slot that closed before it. One that v0.6.0 made has no such record, and [is given one](a33-old-backups-end-traces.md).

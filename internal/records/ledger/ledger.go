@@ -46,6 +46,8 @@ type Config struct {
 	Repaired func() bool
 	// Refilling, if set, reports that the store may lack bids that it once had.
 	Refilling func() bool
+	// FoundWholeFrom is the store's WholeFrom as it was opened, before this run doubted it.
+	FoundWholeFrom auction.Slot
 	// TraceSlots is how much longer than a bid its row is kept. If it is set, so is KeepFrom: the first slot whose bids are kept once a given one is on sale.
 	TraceSlots auction.Slot
 	KeepFrom   func(newest auction.Slot) auction.Slot

@@ -105,6 +105,14 @@ func (t *tenures) addFirsthand(next tenure) {
 	}
 }
 
+// upgrade gives v0.6.0's record the Firsthand that its last review would have added, which a restored disk could not earn again.
+func (t *tenures) upgrade(foundWholeFrom, expired auction.Slot) {
+	if t.RowsFrom == nil && t.Growing && t.WholeFrom == foundWholeFrom {
+		last := t.List[len(t.List)-1]
+		t.addFirsthand(tenure{max(t.WholeFrom+openSlots, t.From, expired), last.End - 1, marked(last.Voters, false)})
+	}
+}
+
 func marked(voters []roster.Member, voter bool) []roster.Member {
 	voters = slices.Clone(voters)
 	for i := range voters {
@@ -169,6 +177,7 @@ func (l *Ledger) reviewTenures(retired, listed auction.Slot) error {
 		disk, view, closed := l.config.Store, l.delivered.View(), l.config.Closed()
 		wholeFrom, expired := disk.WholeFrom(), disk.ExpiredBelow()
 		refilling := wholeFrom == repair.Refilling || l.isRefilling()
+		t.upgrade(l.config.FoundWholeFrom, expired)
 		if refilling || wholeFrom != t.WholeFrom || expired > t.Retired {
 			t.clip(0, t.Retired)
 			t.Growing, t.Uncut = false, false
