@@ -107,7 +107,7 @@ func (t *tenures) addFirsthand(next tenure) {
 
 // upgrade gives v0.6.0's record the Firsthand that its last review would have added, which a restored disk could not earn again.
 func (t *tenures) upgrade(foundWholeFrom, expired auction.Slot) {
-	if t.RowsFrom == nil && t.Growing && t.WholeFrom == foundWholeFrom {
+	if t.RowsFrom == nil && t.Growing && t.WholeFrom == foundWholeFrom && foundWholeFrom != repair.Refilling {
 		last := t.List[len(t.List)-1]
 		t.addFirsthand(tenure{max(t.WholeFrom+openSlots, t.From, expired), last.End - 1, marked(last.Voters, false)})
 	}
