@@ -9,14 +9,12 @@ Testers (models) saw these once in a random run, or read them in the code. None 
 - Healthy relays refused some dated headers as unproved while another relay exited or flapped, on overloaded cores.
 - One bad blob delayed the unproven listed builders at its address by 0.5 to 1.7 s. Beaten bids seem to stay in the line for blobs, for up to 2.6 s.
 - Four runs with two signed blocks, withheld payloads or failing disks at several voters sold half their slots or fewer.
-- An upgrade under kills had not raised the level after 16 slots.
 - With failing syncs, bids that were past `retention` were logged as corrupt.
 - A cold TLS connection over a round trip of 120 ms makes a request's date about 300 ms old. While bids rose, 15 of 39 such requests were refused.
 
 ## Read in the code
 
-- Nothing scrubs an archive's volumes, and a backup leaves out `sales/` and `evidence/`.
-- `roster withdraw` may drop edits to an installed file that is older than the roster in force.
+- Nothing scrubs an archive's volumes.
 - Relays rely on three calls that the Beacon API has deprecated: the `head` event, v1 of `node/version`, and `GET blinded_blocks`. Lighthouse 9 sends `head` only as it imports a block.
 
 ## Explained
@@ -33,3 +31,5 @@ Testers (models) saw these once in a random run, or read them in the code. None 
   It was 119 to 136 if that one was a firm bid's, and 274 with no collateral. So the falls need no missing verdict. What one adds was not traced.
 - Replacements wait for their signature check with no time limit. Each stream has one check in the queue at most. With a fake clock, checks of 1 ms and a two-core relay's share, the longest wait was 55 ms for 16 streams that never rest,
   1.2 s for 128 and 2.9 s for 300. It was not measured on running relays. A limit would refuse a lowering unchecked, and so leave the higher bid on sale.
+- An upgrade under kills had not raised the level after 16 slots. A rise needs every voter to be ready and to have checked its bids, all at one time. With one of three running voters killed every 1.3 s, it did not come in 20 slots, and came 4 slots after the last kill.
+  With a kill every 4 s it came in 6. It also came in each of 150 seeds of `TestUpgradesAmidFaults`.

@@ -9,3 +9,4 @@
 **Tests.** `TestABackupOfV060VouchesForTheBidsThatItStoredFirst` failed before the fix. The two beside it show where no claim may be made.
 
 **What is left.** The tester's `old-backups` still fails, with 1 slot of 22 at 410. Its backups begin a slot after the last bid, and [no backup vouches for that slot](a32-restored-after-a-refill.md).
+An easier copy, whose backups begin two slots later, lost 8 of 24 slots before the fix, and none of 22 after it.
