@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -75,7 +76,7 @@ func (o *offer) isReplaced() bool {
 	return o.sequence != 0 && latest.key == o.trace.Key() && latest.sequence > o.sequence
 }
 
-func takesVoid(s *stream) bool { return s.Terms().Void }
+func takesVoid(s *stream) bool { return s.Terms().Void && !errors.Is(s.trouble(), errSilent) }
 
 // suits reports whether a stream has the terms by which obey decided. A flawed bid goes where it can lower others, if it can anywhere.
 func (o *offer) suits(s *stream) bool {

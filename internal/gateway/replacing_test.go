@@ -130,9 +130,16 @@ func TestALowerBidThatTheGatewayRefusesGoesToAnUpgradedRelay(t *testing.T) {
 				r.refuseWith(auction.Refuse(auction.BadPayload, "no block"))
 			}
 			f := startGateway(t, gateway.Config{}, relays...)
-			f.Post(t, wholebody.Path, withHeader(sendNumbered, wholebody.BidTypeHeader, "native"), commonBid(network, 0, 10).SSZ()).RequireRefusal(t, http.StatusBadRequest, eth.WrongBidType)
+			sendFlawed := func() {
+				f.Post(t, wholebody.Path, withHeader(sendNumbered, wholebody.BidTypeHeader, "native"), commonBid(network, 0, 10).SSZ()).RequireRefusal(t, http.StatusBadRequest, eth.WrongBidType)
+			}
+			sendFlawed()
 			for i, r := range relays {
 				require.Equal(t, i == upgraded, r.offers.Load() > 0)
+			}
+			if upgraded < len(relays) { // one that is silent counts as gone
+				relays[upgraded].link.freeze(t)
+				sendFlawed()
 			}
 		})
 	}

@@ -10,16 +10,16 @@ If one relay has both bids, its cut comes before the higher one lands (`TestARef
 
 **Test.** `TestARefusedLoweringEndsABidThatAnotherRelayIsSimulating` is expected to fail.
 
-**Fixed in part.** If the refused offer also lowers a bid that its relay knows of, a cut is needed anyway. It now reaches up to the offer's own sequence, or to the next bid that is known to be no higher.
-`TestARefusedLoweringOfAStoredBidAlsoEndsOneThatAnotherRelayIsSimulating` fails without that. The cost is that it also ends a lower bid that only another relay knows of yet.
-The testers' cases have no such earlier bid, and still fail. So does `TestARefusedLoweringEndsABidThatAnotherRelayIsSimulatingThoughALowerOneStands`, in which no cut can end the higher bid and spare the lower.
-
 **Failed attempts.** Each passed that test, and left an auction without a bid that nobody had lowered.
 
 | A final refusal waited for a cut of | What failed |
 |---|---|
 | Every earlier bid | `TestARefusedReplacementEndsOnlyABidThatItLowers`. Builders that all raise past a cap would empty the auction, with no fault |
 | Every earlier bid, unless one that is no higher is on sale | `TestRaisesThatOneRelayRefusesEndNoBidThatAnotherIsSimulating`. Cuts outrun simulations, so none of 20 valid bids was left. By the code, the bug also stays wherever a bid is spared |
+
+A third was landed and undone. Where a refused offer needed a cut anyway, that reached up to its own sequence, or to the next bid known to be no higher. A tester (a model) then saw it end a valid lower bid that the relay had yet to hear of,
+and leave the auction empty, even over one connection. `TestARefusedLoweringLeavesALowerBidThatAnotherRelayIsSimulating` fails with it.
+In `TestARefusedLoweringEndsABidThatAnotherRelayIsSimulatingThoughALowerOneStands`, which is expected to fail, no cut can end the higher bid and spare the lower.
 
 **Not built.** The second cut could wait 800 ms, as a taken bid's does. Every such refusal would then be a second old, and an `abandoned_parent` may be false by then.
 A cut that names a value would be exact, but it is a new kind of step in a lane, and needs a new level.

@@ -6,6 +6,9 @@
 
 **Cause.** The 999 was refused as stale, and so counted as a refused lowering. Its cut is immediate, and does not spare an auction's last bid.
 
-**Fix.** A stale offer cuts nothing. What overtook it ends the earlier bids, by the rules for any replacement that is taken.
+**Fix.** A stale offer cuts nothing while the builder's latest offer is unanswered.
+
+**A mistake.** At first it never cut. A tester (a model) then had a withdrawal overtaken by a raise that failed, and the old bid was served for 2 s, as in v0.6.0. `TestAnOvertakenLoweringCountsOnceWhatOvertookItHasFailed` shows that.
+`stale_sequence` waits for no quorum, so such a withdrawal is still lost if its relay dies before the cut.
 
 **Test.** `TestAnOvertakenLoweringLeavesTheAuctionItsLastBid` fails without the fix.

@@ -8,7 +8,7 @@
 
 **Fix.** The latest four that the refused bid does not lower have a turn too.
 
-**Cost, and what is left.** A builder whose every bid is refused costs up to six checks a batch, where it cost two. A bid that is not the lowest, and has five or more refused ones after it in its batch, is still called stale.
+**Cost, and what is left.** A builder whose every bid is refused costs up to six checks a batch, where it cost two. A bid that is not the lowest, and has five or more refused ones after it in its batch, is still called stale. The manual lets a refused bid replace earlier ones.
 To check them all would let such a builder's own lowerings wait behind thousands of checks.
 
 **Test.** `TestARefusedReplacementHidesNoLowering` fails without the fix. It used to expect `stale_sequence` for one such bid.

@@ -7,5 +7,6 @@
 **Cause.** Only an upgraded relay [takes such a bid's trace](m25-held-to-a-lowered-bid.md), and the gateway did not choose by that.
 
 **Fix.** It does. If it has a stream to no upgraded relay, the bid lowers nothing, as in v0.6.0.
+A silent one counts as none. At first it did not, and a tester (a model) saw every flawed bid wait 6 s for a 503.
 
 **Test.** `TestALowerBidThatTheGatewayRefusesGoesToAnUpgradedRelay` fails without the fix.

@@ -31,7 +31,7 @@ func (a *Admission) replace(offer *Offer) (taken bool) {
 	switch {
 	case refusal == nil:
 		a.dropReplaced(func(w *waiting) bool { return w.Rank.Builder == offer.Rank.Builder })
-	case offer.Authenticated && !a.isOver(key) && refusal.Code != auction.StaleSequence: // what overtook a stale one ends the earlier bids
+	case offer.Authenticated && !a.isOver(key):
 		a.config.Lanes.Decline(replacement, refusal)
 	default:
 		a.Refuse(offer.Request, cmp.Or(shut, refusal))

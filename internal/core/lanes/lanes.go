@@ -69,6 +69,8 @@ type Offer struct {
 	ParentRoot auction.Hash
 	// Trusted is set if the builder is listed, and has proved that it is the sender. Anyone can replay a signed trace.
 	Trusted bool
+	// overtaken is set if it was declined as stale. It ends no bid while a later one may yet take that bid's place.
+	overtaken bool
 }
 
 // Keeper is one relay's share of that work.

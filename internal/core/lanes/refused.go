@@ -27,13 +27,16 @@ type refusal struct {
 // Decline answers an offer that is not taken, and whose sender has proved to be its builder.
 func (k *Keeper) Decline(offer Offer, why *auction.Refusal) {
 	builder := offer.Rank.Builder
+	offer.overtaken = why == stale
 	l := k.find(offer.Key, &builder)
 	if l == nil && (k.hasLaneOn(offer.Key, builder) || offer.Trusted && k.hasRoom(&builder, true)) {
 		l = &lane{key: offer.Key.Bare(), latest: Offer{Rank: auction.Rank{Builder: builder}}}
 		k.lanes = append(k.lanes, l)
 	}
 	if l != nil {
-		covered := func(other Offer) bool { return other.Sequence <= offer.Sequence && !isAbove(&offer.Rank, &other.Rank) }
+		covered := func(other Offer) bool {
+			return other.Sequence <= offer.Sequence && !isAbove(&offer.Rank, &other.Rank) && (other.overtaken || !offer.overtaken)
+		}
 		l.declined = append(slices.DeleteFunc(l.declined[max(len(l.declined)+1-maxDeclined, 0):], covered), offer)
 	}
 	if k.WakeAt(k.Now + reviewBeat); l == nil || !k.holds(l, offer, why, k.Now) {
@@ -59,28 +62,15 @@ func (k *Keeper) isSettled(l *lane, r refusal, onSale []*auction.Bid) bool {
 	return r.Sequence <= l.confirmed || l.cutFor(r.Offer, onSale) <= l.confirmed && k.node.FreshAt(l.key.Slot) >= r.arrived
 }
 
-// cutFor returns the cut that ends the bids which an offer lowers. Those that are gone from here may be so by an unconfirmed one.
-// Another relay may be simulating a later one, so a cut reaches as far as it can without ending a bid that is known to be no higher.
+// cutFor returns the least cut that ends the bids which an offer lowers. Those that are gone from here may be so by an unconfirmed one.
 func (l *lane) cutFor(offer Offer, onSale []*auction.Bid) uint64 {
-	var least uint64
+	sequence := min(l.issued, offer.Sequence)
 	for _, bid := range onSale {
 		if bid.Sequence < offer.Sequence && isAbove(&bid.Rank, &offer.Rank) {
-			least = max(least, bid.Sequence+1)
+			sequence = max(sequence, bid.Sequence+1)
 		}
 	}
-	issued, reach := min(l.issued, offer.Sequence), offer.Sequence
-	if least <= issued {
-		return issued
-	}
-	for _, bid := range onSale {
-		if bid.Sequence >= least {
-			reach = min(reach, bid.Sequence)
-		}
-	}
-	if at := slices.IndexFunc(l.owed, func(r *replacement) bool { return r.Sequence >= least && !isAbove(&r.Rank, &offer.Rank) }); at >= 0 {
-		reach = min(reach, l.owed[at].Sequence)
-	}
-	return reach
+	return sequence
 }
 
 // disowned gives the refusals that are due, and returns the cut that refused offers need. A bid may come here after its lowering.
@@ -92,7 +82,9 @@ func (k *Keeper) disowned(l *lane) (sequence uint64) {
 	l.declined = slices.DeleteFunc(l.declined, func(offer Offer) bool { return offer.Sequence <= l.confirmed })
 	if !k.TooLate(l.key.Slot) { // or a relay that is cut off would ask for votes until it was mended
 		for _, offer := range l.declined {
-			sequence = max(sequence, l.cutFor(offer, onSale))
+			if !offer.overtaken || k.unanswered[l.latest.Request] == nil {
+				sequence = max(sequence, l.cutFor(offer, onSale))
+			}
 		}
 	}
 	l.refusals = slices.DeleteFunc(l.refusals, func(r refusal) bool {

@@ -164,9 +164,32 @@ func TestARelayThatHasMissedAnAuctionRefusesNoLoweringForGood(t *testing.T) {
 	})
 }
 
-func TestARefusedLoweringOfAStoredBidAlsoEndsOneThatAnotherRelayIsSimulating(t *testing.T) {
+func TestARefusedLoweringLeavesALowerBidThatAnotherRelayIsSimulating(t *testing.T) {
 	tellInSlotsOf(t, 12*time.Second, func(s story) {
-		require.NoError(t, s.lowerWhileSimulated(s.follower(usEast), s.follower(euNorth), 400))
+		key, entry := s.open(1), s.follower(usEast)
+		s.settleOn(key, s.store(key, 1000, 2, entry))
+		s.simulation = 900 * ms
+		lower := s.sequence(s.newBid(key, 985, 2))
+		s.offer(lower, entry)
+		s.runFor(20 * ms)
+		require.Equal(t, auction.Malformed, s.answerTo(s.unfitBid(key, 990, 2), s.follower(euNorth)))
+		s.runFor(2 * time.Second)
+		s.settleOn(key, lower)
+	})
+}
+
+func TestAnOvertakenLoweringCountsOnceWhatOvertookItHasFailed(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		key, entry := s.open(1), s.follower(usEast)
+		s.settleOn(key, s.store(key, 1000, secured, entry))
+		s.simulation = 300 * ms
+		lower, higher := s.sequence(s.newBid(key, 10, secured)), s.sequence(s.newBid(key, 1001, secured))
+		higher.flaw = reverts
+		s.offer(higher, entry)
+		s.runFor(5 * ms)
+		require.Equal(t, auction.StaleSequence, s.answerTo(lower, entry))
+		s.runFor(time.Second)
+		require.Nil(t, s.header(s.follower(euWest), key).Bid)
 	})
 }
 
