@@ -9,3 +9,6 @@
 **Tests.** `TestADamagedTableFailsTheBackup` failed before the fix, for a table and for a log. The tester's `rotten-backup` shows it on running relays.
 
 **Cost.** One more read of the databases, from the backup's disk.
+
+**The first fix missed filters.** A second tester, a model, put the bad bit in a filter of the registrations, which no scan reads. The backup passed, and the restore again had none.
+The command now checks every block's checksum too. The scrub and the healer do so for a database that has filters. `TestADamagedFilterIsFoundAndGivenUp` failed before that.

@@ -66,6 +66,9 @@ func (d *DB) dropCorrupt(keys pebble.KeyRange) error {
 	err := d.Read(func(db *pebble.DB) error {
 		return Scan(db, keys.Start, keys.End, Ascending, func(_, _ []byte) error { return nil })
 	})
+	if err == nil {
+		err = d.checkFilters(func() bool { return true })
+	}
 	if !IsCorruption(err) {
 		return nil
 	}

@@ -1,11 +1,14 @@
 package kv
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -28,10 +31,57 @@ func (d *DB) Scrub(rest func() bool) error {
 				return nil
 			})
 		})
-		if from = next; err != nil || next == nil || !rest() {
+		if from = next; err == nil && next == nil {
+			return d.checkFilters(rest)
+		} else if err != nil || !rest() {
 			return err
 		}
 	}
+}
+
+// checkFilters reads each whole table of a database that has filters, since no Scan reads those. It reports a corrupt one to the healer.
+func (d *DB) checkFilters(rest func() bool) error {
+	if policy := d.config.Options.Levels[0].FilterPolicy; policy == nil || policy == pebble.NoFilterPolicy || d.config.DropTable != nil {
+		return nil
+	}
+	var levels [][]pebble.SSTableInfo
+	var listed *pebble.DB
+	err := d.Read(func(db *pebble.DB) (err error) {
+		listed = db
+		levels, err = db.SSTables()
+		return err
+	})
+	for _, table := range slices.Concat(levels...) {
+		if err != nil || !rest() {
+			break
+		}
+		err = d.Read(func(db *pebble.DB) error {
+			err := checkTable(d.files, d.config.Dir, table)
+			if db != listed || d.fuse.blown() != nil || errors.Is(err, fs.ErrNotExist) {
+				return nil //nolint:nilerr // its writes were discarded, or it is no longer in use
+			} else if IsCorruption(err) {
+				d.noteCorruption(d.fuse, pebble.DataCorruptionInfo{})
+			}
+			return err
+		})
+	}
+	return err
+}
+
+func checkTable(files vfs.FS, dir string, table pebble.SSTableInfo) error {
+	file, err := files.Open(files.PathJoin(dir, table.BackingSSTNum.String()+".sst"))
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, pebble.DefaultOptions().MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
 }
 
 var errLostCommits = fmt.Errorf("%w: its log has lost writes", pebble.ErrCorruption)
@@ -55,5 +105,11 @@ func CheckCopy(dir string) error {
 	} else if err == nil {
 		err = Scan(db, nil, nil, Ascending, func(_, _ []byte) error { return nil })
 	}
-	return errors.Join(err, db.Close())
+	levels, unlisted := db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		if err == nil {
+			err = checkTable(vfs.Default, dir, table)
+		}
+	}
+	return errors.Join(err, unlisted, db.Close())
 }
