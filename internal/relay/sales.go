@@ -48,7 +48,7 @@ func (r *Relay) recall(e delivery.Recall) {
 }
 
 func (r *Relay) recordPerhaps(e delivery.PerhapsDelivered) {
-	if err := r.ledger.Suppose(e.Bid); err != nil {
+	if err := r.ledger.Suppose(e.Bid, e.Contested); err != nil {
 		r.log.Warn("could not record a delivered block yet", "slot", e.Bid.Key.Slot, "error", err)
 	}
 }

@@ -12,8 +12,8 @@
 
 **Cost.** After a true loss of power, the row waits until a quorum of the voters that lost it is back.
 
-**What is left,** under X11 and T11. The same tester showed both.
+**Its value.** The same tester saw such a row state the higher of two values at which its block was bid. It now has a mark of its own, and only `likely_value`. `TestASupposedSaleOfABlockWithTwoValuesStatesNeither` showed that first.
 
-- A voter that has only restarted since cannot deny the sale either. So one reboot gives the row if most regions restart before that voter asks. `TestABlockSoldElsewhereHasNoRowAfterOneRebootAndRestarts` is expected to fail.
-  No field of a reply tells a restart from a reboot once the slot has left the window. A new one would, and was not built.
-- Such a row has the highest value at which its block was bid, with `value_inferred`, and never `likely_value`. `TestASupposedSaleOfABlockWithTwoValuesStatesNeither` is expected to fail. That needs a new mark in stored rows, which was not built.
+**What is left,** under X11. A voter that has only restarted since cannot deny the sale either. So one reboot gives the row if most regions restart before that voter asks, as the tester showed.
+`TestABlockSoldElsewhereHasNoRowAfterOneRebootAndRestarts` is expected to fail. No field of a reply tells a restart from a reboot once the slot has left the window.
+A new one could go by the `sales` folder, and was not built: a wiped voter's is empty, so it would deny a true sale.

@@ -67,7 +67,11 @@ type Keep struct {
 type Recall struct{ Slot auction.Slot }
 
 // PerhapsDelivered asks for a row that says that a bid's block is public, and that nobody knows whether this network sold it.
-type PerhapsDelivered struct{ Bid *auction.Bid }
+type PerhapsDelivered struct {
+	Bid *auction.Bid
+	// Contested is set if the block was bid at another value too.
+	Contested bool
+}
 
 // Followed is news of how an attempt at a block on the chain went.
 type Followed struct {

@@ -46,7 +46,7 @@ func (d *Deliverer) account(u *unrecorded) (over bool) {
 	case hasRow || !mayBeLost || heard && len(s.bids) == 0: // a copy that is only staged may have failed
 		d.Emit(Keep{Sale: u.Sale, NoLonger: true})
 	case lost:
-		d.Emit(PerhapsDelivered{s.bids[0]})
+		d.Emit(PerhapsDelivered{Bid: s.bids[0], Contested: s.bids[0].Rank.Value != s.bids[len(s.bids)-1].Rank.Value})
 	case d.Due(s.question.Asked.At + recordLimit):
 		u.search = nil
 		return false

@@ -1,12 +1,10 @@
 package delivery
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -66,9 +64,5 @@ func TestASupposedSaleOfABlockWithTwoValuesStatesNeither(t *testing.T) {
 	b.runFor(2 * recordPatience)
 	rows := emitted[PerhapsDelivered](b)
 	require.Len(t, rows, 1)
-	var breach error
-	if rows[0] == (PerhapsDelivered{Bid: rows[0].Bid}) {
-		breach = errors.New("nothing marks the row's value as one of two")
-	}
-	knownbug.Expect(t, "T11", breach)
+	require.True(t, rows[0].Contested)
 }

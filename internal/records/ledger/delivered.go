@@ -47,7 +47,10 @@ func (l *Ledger) EstimateTrace(bid *auction.Bid, contested bool) error {
 }
 
 // Suppose is Deliver for a public block that another relay may have sold. Any other row replaces it. It needs level 7.
-func (l *Ledger) Suppose(bid *auction.Bid) error {
+func (l *Ledger) Suppose(bid *auction.Bid, contested bool) error {
+	if contested {
+		return l.record(context.Background(), bid, supposedContestMark)
+	}
 	return l.record(context.Background(), bid, supposedMark)
 }
 
@@ -99,7 +102,8 @@ func deliveredKey(record []byte) ([]byte, bool) {
 
 // A delivered block's row has one of these in place of a time.
 const (
-	supposedMark = iota - 3
+	supposedContestMark = iota - 4
+	supposedMark
 	noticeMark
 	// estimateMark is on the best bid that is known to be valid, when a better one may have been served.
 	estimateMark
@@ -111,7 +115,7 @@ const (
 	contestMark
 )
 
-var leastSureFirst = []int64{supposedMark, noticeMark, estimateMark, inferenceMark, contestMark, reportMark}
+var leastSureFirst = []int64{supposedMark, supposedContestMark, noticeMark, estimateMark, inferenceMark, contestMark, reportMark}
 
 // IsInferred reports whether a delivered block may have been signed at another of the values at which it was bid.
 func (r *Row) IsInferred() bool {
@@ -119,10 +123,14 @@ func (r *Row) IsInferred() bool {
 }
 
 // IsContested reports whether another value is known to have been on offer, so that none may be stated.
-func (r *Row) IsContested() bool { return r.ReceivedMs == contestMark }
+func (r *Row) IsContested() bool {
+	return r.ReceivedMs == contestMark || r.ReceivedMs == supposedContestMark
+}
 
 // IsSupposed reports whether nobody knows that this network sold a public block.
-func (r *Row) IsSupposed() bool { return r.ReceivedMs == supposedMark }
+func (r *Row) IsSupposed() bool {
+	return r.ReceivedMs == supposedMark || r.ReceivedMs == supposedContestMark
+}
 
 // compareTruth puts the truer of two rows of one block first: the surer, and then the higher estimate or else the lower.
 func compareTruth(a, b *Row) int {

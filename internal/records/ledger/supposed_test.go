@@ -11,7 +11,7 @@ func TestASupposedSaleIsListedAsSuchUntilAnyRelayKnowsBetter(t *testing.T) {
 	bid, r := n.bid(950, 0, 10, 0, 1), n.relays[0]
 	r.Served(bid)
 	for _, known := range []bool{false, true} {
-		require.NoError(t, r.Suppose(bid))
+		require.NoError(t, r.Suppose(bid, false))
 		r.raiseEstimates(t.Context())
 		rows, err := n.relays[1].Find(t.Context(), All(Delivered))
 		require.NoError(t, err)
@@ -21,5 +21,18 @@ func TestASupposedSaleIsListedAsSuchUntilAnyRelayKnowsBetter(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, known, id == bid.ID)
 		require.NoError(t, r.Infer(bid))
+	}
+}
+
+func TestASupposedSaleStaysContestedOnceAnyRelayKnowsAnotherValue(t *testing.T) {
+	n := newNetwork(t)
+	bid := n.bid(950, 0, 10, 0, 1)
+	for i, contested := range []bool{false, true, false} {
+		require.NoError(t, n.relays[0].Suppose(bid, contested))
+		rows, err := n.relays[1].Find(t.Context(), All(Delivered))
+		require.NoError(t, err)
+		require.Len(t, rows, 1)
+		require.True(t, rows[0].IsSupposed())
+		require.Equal(t, i > 0, rows[0].IsContested())
 	}
 }
