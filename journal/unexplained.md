@@ -28,3 +28,7 @@ In 1500041010044 (`P7-stands`) a relay passed over a suspect builder's bid, as P
 ## Small faults that a tester found with the manual alone
 
 - A roster whose accented name was decomposed by hand has another fingerprint, since stored fingerprints must not change. `roster assemble` writes the composed form, and `roster validate` points out the other.
+
+Three more seeds fail at c3ed6385, and were only partly traced. In 1500041000518 (`P7-stands`) a relay served no bid just after it had published an earlier block, which looks like 1500041010044.
+In 1500041001376 (`true-refusal`) the beaten bid was on a new root that its relay's node announced 80 ms after it came, which looks like [1500041009099](bugs/e22-outbid-after-a-wait.md).
+In 255 (`true-record`) 22 of 23 relays were wiped after a sale and every clock was set back, and a relay was then sure of the block's other value. That is [T11's lost bid](bugs/t11-recorded-value.md), but with no `value_inferred`.

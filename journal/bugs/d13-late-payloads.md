@@ -34,6 +34,8 @@ With 1% or 3% of messages lost whole, one or three voters a region, and up to tw
 
 **Cost.** A network that has Grandine at all but one of its voters sells nothing before Gloas. So two fault tests now have two relays with another client, whose nodes cannot help them:
 `TestOnlyAPublishedBlockIsRevealedAndNoneIsCalledRejected`, and the case `grandine-forgotten`.
+In that case's copy all three relays use the Grandine node, and the first and third also have one that answers every block with 503. It has the same fault and assertion, and also demands that the fault happened.
+It passes at c3ed6385, and fails on a build that trusts a node whose version is unknown.
 
 **Two vouchers were not enough.** A tester (a model) put them in one region, and cut that off as it published. The rest answered 503. No header is now served while any quorum lacks a voucher.
 
