@@ -80,7 +80,7 @@ func asEdited(head *membership.File, path string) ([]byte, error) {
 	return text, nil
 }
 
-// checkOvertaken fails if a file that can no longer take over has settings that the roster in force lacks. Nothing shows which are the newer.
+// checkOvertaken fails if a file that can no longer take over has other settings than the roster in force. Nothing shows which are the newer.
 func checkOvertaken(head *membership.File, installed *config.Roster, path string) error {
 	if installed.Network() != head.Network || installed.Version > head.Version {
 		return nil
@@ -92,11 +92,19 @@ func checkOvertaken(head *membership.File, installed *config.Roster, path string
 	lines := func() []string { return strings.Split(string(agreed.File().Document), "\n") }
 	inForce := lines()
 	agreed.TakeEdits(installed)
-	if own := slices.DeleteFunc(lines(), func(line string) bool { return slices.Contains(inForce, line) }); len(own) > 0 {
-		return fmt.Errorf("%s has settings that version %d lacks:\n  %s\nSave what `tollgate roster show` prints, add any of these that you still want, and install that",
-			path, head.Version, strings.Join(own, "\n  "))
+	own := lines()
+	for len(own) > 0 && len(inForce) > 0 && own[0] == inForce[0] {
+		own, inForce = own[1:], inForce[1:]
 	}
-	return nil
+	if len(own)+len(inForce) == 0 {
+		return nil
+	}
+	first := func(lines []string) string {
+		line, _, _ := strings.Cut(strings.TrimSpace(strings.Join(lines, "\n")), "\n")
+		return line
+	}
+	return fmt.Errorf("%s has other settings than version %d, beginning with %q where that has %q\n"+
+		"Save what `tollgate roster show` prints, compare the two, make the edits that you still want, and install that", path, head.Version, first(own), first(inForce))
 }
 
 // choose installs a roster, and gives the relay the operator's word for it in place of any other.

@@ -117,3 +117,13 @@ func TestWithdrawingDropsNoEditOfAFileThatWasOvertaken(t *testing.T) {
 		require.Equal(t, refusal == "", hasRelay(installed.File(), "c"))
 	}
 }
+
+func TestWithdrawingUndoesNoEditThatAddsNoLine(t *testing.T) {
+	atRelayA(t, "abc")
+	overtaken := writeRoster(t, "roster.toml", 1, "abd")
+	overtaken.Relays[0].Address, overtaken.Relays[1].Address = "b:1", "a:1"
+	text, err := overtaken.Marshal()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile("roster.toml", text, 0o600))
+	require.ErrorContains(t, (&rosterWithdrawCmd{memberFlags{"tollgate.toml"}}).Run(t.Context()), "address = 'b:1'")
+}

@@ -6,7 +6,8 @@
 
 **Cause.** [O2's fix](o2-withdraw-undoes-edits.md) takes edits only from a later file. In another, a setting that differs may be an edit, or what the change replaced.
 
-**Fix.** The command cannot know which, so it refuses, lists those settings, and says how to install the roster by hand. A file with none is replaced as before.
+**Fix.** The command cannot know which, so it refuses, shows the first difference, and says how to install the roster by hand. A file with none is replaced as before.
+At first it looked only for added lines, and a second tester, a model, had a removed `close_at` come back on running relays (`TestWithdrawingUndoesNoEditThatAddsNoLine`).
 
 **Test.** `TestWithdrawingDropsNoEditOfAFileThatWasOvertaken` failed before the fix.
 
