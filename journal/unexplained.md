@@ -32,3 +32,6 @@ In 1500041010044 (`P7-stands`) a relay passed over a suspect builder's bid, as P
 Three more seeds fail at c3ed6385, and were only partly traced. In 1500041000518 (`P7-stands`) a relay served no bid just after it had published an earlier block, which looks like 1500041010044.
 In 1500041001376 (`true-refusal`) the beaten bid was on a new root that its relay's node announced 80 ms after it came, which looks like [1500041009099](bugs/e22-outbid-after-a-wait.md).
 In 255 (`true-record`) 22 of 23 relays were wiped after a sale and every clock was set back, and a relay was then sure of the block's other value. That is [T11's lost bid](bugs/t11-recorded-value.md), but with no `value_inferred`.
+
+Seed 1500041000565 fails `true-record` at 44f36f6a. A Gloas block was bid at 13, and at 14, which failed its simulation. The proposer signed the 13, and after a cut and a crash a relay recorded the 14.
+That is what [M12](bugs/m12-failed-raise-recorded.md) was to have fixed, and its cause here was not traced.
