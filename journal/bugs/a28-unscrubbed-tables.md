@@ -11,3 +11,6 @@ To count the first pass of every start was not chosen. A restart makes damage no
 **Tests.** `TestAScrubFindsDamageThatNothingElseReads`, and the tester's `rotten-ledger` on running relays.
 
 **Cost and what is left.** Up to 8 MiB/s of reads during a pass, outside the peak of bidding. As with bids, damage is unknown until a pass reaches it. A pass does not keep its place over a restart, and does not reread a block that is in Pebble's cache.
+
+The scrub also costs availability, as a second tester showed. It finds damage even while another voter is down, and the damaged table is set aside whole. With three voters the delivered list is then 503 until that one returns, where it used to be answered.
+To scrub only while every voter is in reach was not tried.
