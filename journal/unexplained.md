@@ -35,3 +35,7 @@ In 255 (`true-record`) 22 of 23 relays were wiped after a sale and every clock w
 
 Seed 1500041000565 fails `true-record` at 44f36f6a. A Gloas block was bid at 13, and at 14, which failed its simulation. The proposer signed the 13, and after a cut and a crash a relay recorded the 14.
 That is what [M12](bugs/m12-failed-raise-recorded.md) was to have fixed, and its cause here was not traced.
+
+Seed 1125042003012 fails `P2-fresh` at c3ed6385 and c84ade1a, at level 6. One region's nodes announced a root that no block has, and a bid on it was acknowledged, as in [C6](bugs/c6-overruled-attributes.md).
+Every relay refused at first. After a reorg, and once the next slot had begun, one served a lower bid on the true root. Why it stopped refusing was not traced.
+Of 10,932 fresh seeds at c84ade1a, only that one and two of M12's failed.

@@ -11,3 +11,6 @@
 **Test.** The case "unchecked" of `TestAPublicBlockIsPerhapsDeliveredOnlyIfNobodyKnows`, which failed first.
 
 **Cost.** A Gloas block has no row if every machine loses power before any has synced either its sale or its bid's validity.
+
+**A regression.** A second tester showed that a pledged block which was sold before its verdict then had no row. A pledged copy counts again, which the case "pledged" failed without.
+So a pledge that failed, and whose block another relay sold, can still get such a row.
