@@ -1,8 +1,6 @@
 package delivery
 
 import (
-	"slices"
-
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -44,11 +42,11 @@ func (d *Deliverer) account(u *unrecorded) (over bool) {
 	// A sale has a quorum's votes, and any one of those voters that remembers it records it.
 	mayBeLost := d.Roster.IsQuorum(func(id roster.RelayID) bool { return !s.sure(id) })
 	lost := heard && d.Roster.IsQuorum(func(id roster.RelayID) bool { return s.replied(id) && !s.sure(id) })
-	switch bids := s.sellable(); {
-	case hasRow || !mayBeLost || heard && len(bids) == 0:
+	switch {
+	case hasRow || !mayBeLost || heard && len(s.bids) == 0: // a copy that is only staged may have failed
 		d.Emit(Keep{Sale: u.Sale, NoLonger: true})
 	case lost:
-		d.Emit(PerhapsDelivered{Bid: bids[0], Contested: slices.ContainsFunc(bids, func(bid *auction.Bid) bool { return bid.Rank.Value != bids[0].Rank.Value })})
+		d.Emit(PerhapsDelivered{Bid: s.bids[0], Contested: s.bids[0].Rank.Value != s.bids[len(s.bids)-1].Rank.Value})
 	case d.Due(s.question.Asked.At + recordLimit):
 		u.search = nil
 		return false
@@ -57,15 +55,4 @@ func (d *Deliverer) account(u *unrecorded) (over bool) {
 		return false
 	}
 	return true
-}
-
-// sellable returns the valid bids, and then the pledged copies. Any other copy may have failed before it went on sale.
-func (s *search) sellable() []*auction.Bid {
-	bids := slices.Clone(s.bids)
-	for _, held := range s.copies {
-		if held.bid.Pledged {
-			bids = append(bids, held.bid)
-		}
-	}
-	return bids
 }

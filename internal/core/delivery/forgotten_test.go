@@ -20,7 +20,6 @@ func TestAPublicBlockIsPerhapsDeliveredOnlyIfNobodyKnows(t *testing.T) {
 		"remembered": {message.Located{Sure: true}, []*auction.Bid{bidOf(1)}},
 		"recorded":   {message.Located{Delivered: bidOf(1).ID}, []*auction.Bid{bidOf(1)}},
 		"never bid":  {},
-		"pledged":    {reply: message.Located{Staged: []auction.Bid{*bidOf(1).AsPledged(true)}}},
 		"unchecked":  {reply: message.Located{Staged: []auction.Bid{*bidOf(1)}}},
 	} {
 		b := newBench().asVoter()
@@ -31,9 +30,8 @@ func TestAPublicBlockIsPerhapsDeliveredOnlyIfNobodyKnows(t *testing.T) {
 		b.step(func() { b.Receive(host.Direct(b.Self.ID), &message.Located{Locate: *sent[*message.Locate](b)[0]}) })
 		b.votersHold(c.reply, c.held...)
 		b.runFor(2 * recordPatience)
-		supposed := name == "forgotten" || name == "pledged"
-		require.Equal(t, supposed, len(emitted[PerhapsDelivered](b)) == 1, name)
-		require.Equal(t, !supposed, len(emitted[Keep](b)) == 1, name)
+		require.Equal(t, name == "forgotten", len(emitted[PerhapsDelivered](b)) == 1, name)
+		require.Equal(t, name != "forgotten", len(emitted[Keep](b)) == 1, name)
 		require.Empty(t, b.unrecorded, name)
 	}
 }
