@@ -10,7 +10,7 @@
 
 **Tests.** `TestASilentVoterIsNotTakenToHaveForgottenASale` and `TestABlockSoldElsewhereHasNoRowAfterOneRebootAndACut`. Both failed first.
 
-**Cost.** After a true loss of power, the row waits until a quorum of the voters that lost it is back.
+**Cost.** After a true loss of power, the row waits until a quorum of the voters that lost it is back. A second tester (a model) showed that on running relays.
 
 **Its value.** The same tester saw such a row state the higher of two values at which its block was bid. It now has a mark of its own, and only `likely_value`. `TestASupposedSaleOfABlockWithTwoValuesStatesNeither` showed that first.
 

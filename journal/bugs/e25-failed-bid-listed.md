@@ -10,7 +10,7 @@
 
 **Test.** The case "unchecked" of `TestAPublicBlockIsPerhapsDeliveredOnlyIfNobodyKnows`, which failed first.
 
-**Cost.** A Gloas block has no row if every machine loses power before any has synced either its sale or its bid's validity.
+**Cost.** A Gloas or pledged block has no row if every machine loses power before any has synced either its sale or its bid's validity.
+A second tester (a model) showed that for a pledge, on running relays. The fix was kept, since a false value is worse than a missing row.
 
-**A regression.** A second tester showed that a pledged block which was sold before its verdict then had no row. A pledged copy counts again, which the case "pledged" failed without.
-So a pledge that failed, and whose block another relay sold, can still get such a row.
+Counting copies that are marked as pledged passed a unit test, but the tester's case still failed, so that was undone. The mark seems not to outlast a reboot.

@@ -32,7 +32,7 @@ func (g *Gossip) mergeInLane(step register.Step) (changed bool) {
 
 // MergeCut takes in a cut, and passes it on to this relay's followers.
 func (g *Gossip) MergeCut(cut *auction.Bid, visibleAt time.Duration) {
-	if cut.Key.Slot >= g.window.Oldest() && g.mergeInLane(g.stepOf(cut, visibleAt)) {
+	if cut.IsCut() && cut.Key.Slot >= g.window.Oldest() && g.mergeInLane(g.stepOf(cut, visibleAt)) {
 		g.sendDownstream(&message.Stored{Bid: *cut, VisibleAt: visibleAt})
 		g.host.WakeAt(g.host.Now) // the leader may fall, and a runner-up be wanted
 	}
