@@ -99,3 +99,7 @@ Both ran beside the largest block's test, which now runs alone. Neither was repe
 
 `TestTroubleThatStopsNoRelayIsStillNamed` later failed once under it too. Its relay was stale as slot 3's only bid came, and status truly gave that as the reason, where the test expected another.
 That eight such relays were short of CPU just after their start is inferred. The test now bids until the expected reason is named, and asserts the same.
+
+## The latest count
+
+At 27ace175 `TestFaults` passed nine runs of ten on two cores, while the machine's other cores were full.

@@ -13,4 +13,4 @@
 **Cost.** A Gloas or pledged block has no row if every machine loses power before any has synced either its sale or its bid's validity.
 A second tester (a model) showed that for a pledge, on running relays. The fix was kept, since a false value is worse than a missing row.
 
-Counting copies that are marked as pledged passed a unit test, but the tester's case still failed, so that was undone. The mark seems not to outlast a reboot.
+Counting copies that are marked as pledged passed a unit test, but the tester's case still failed, so that was undone. The store does not keep that mark.
