@@ -20,7 +20,7 @@ type Piece struct {
 	Name auction.Hash
 	Data []byte
 	// Owner is zero, except in a blob that its builder has not shared. It is not stored.
-	Owner uint64 `level:"7"`
+	Owner uint64
 }
 
 // Alias is what relays check and send a piece as. One owner's copy never stands for another's, or a quick answer would show it to them.

@@ -22,7 +22,7 @@ func (r *Relay) openBuilders(founds bool) (err error) {
 }
 
 func (r *Relay) settleLiens(oldest auction.Slot) {
-	pruned, err := r.builders.Settle(context.Background(), min(oldest, r.network.SlotAt(r.networkTime())), r.level())
+	pruned, err := r.builders.Settle(context.Background(), min(oldest, r.network.SlotAt(r.networkTime())))
 	if err != nil {
 		r.log.Warn("could not clear away ended liens, and will try again", "error", err)
 	}

@@ -45,7 +45,7 @@ func (r *Relay) perform(effect host.Effect) {
 		r.rostersChanged(e.Epochs)
 		r.repairer.Follow(e.Repair)
 	case membership.Risen:
-		r.levelRose(e.To)
+		r.log.Info("the level has risen", "to", e.To)
 	case membership.Joined:
 		r.repairer.Joined()
 	case membership.Review:

@@ -63,7 +63,6 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.timetable = timetable.Timetable{SlotDuration: r.network.SlotDuration, Retention: settings.Retention.Duration}
 	r.onChain = &onchain.Identity{Network: r.network, Key: r.setup.BuilderKey, Roster: r.rosterFile.Load}
 	r.validator = eth.NewValidator(r.network)
-	r.validator.Level = r.level
 	if len(settings.Simulators) > 0 {
 		r.simulator = blocksim.New(r.log, settings.Simulators...)
 	}
@@ -138,7 +137,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 		Self: self, Term: epochs.RepairTerm(),
 		Network: r.transport, Store: r.store, Closed: r.lastClosedSlot, Damaged: r.diskDamaged, MayBePutBack: r.tables.Withheld, Logger: r.log,
 		LinkBitsPerSecond: r.linkBits(), UntilLull: r.untilLull, Deleting: func(before auction.Slot) { r.ledger.Retire(before) },
-		Archive: r.openArchive(), Level: r.level,
+		Archive: r.openArchive(),
 	})
 	if !intact {
 		if err := patiently(r.repairer.Doubt); err != nil {

@@ -72,8 +72,6 @@ type Relay struct {
 	started atomic.Bool
 	// putBack is set from when a peer shows that the data folder is an old one, until all its parts know.
 	putBack atomic.Bool
-	// risen is the level of the latest membership.Risen.
-	risen atomic.Uint32
 
 	beacon      *beacon.Client
 	simulator   *blocksim.Simulator

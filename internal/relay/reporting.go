@@ -10,7 +10,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/live"
@@ -49,7 +48,7 @@ func (r *Relay) openReporting(foundWholeFrom auction.Slot) (err error) {
 		Dir: filepath.Join(r.setup.Relay.DataDir, "ledger"), Self: r.setup.Self.ID, Roster: r.home().Members(),
 		Peers: r.calls, Group: &r.tables, Store: r.store, Closed: r.lastClosedSlot, FoundWholeFrom: foundWholeFrom,
 		Repaired: func() bool { return r.repairer.Progress().Whole }, AwaitLull: r.awaitLull, Logger: r.log,
-		TraceSlots: r.timetable.SlotsBeyond(r.setup.Relay.TraceRetention.Duration), KeepFrom: r.timetable.KeepFrom, Level: r.level,
+		TraceSlots: r.timetable.SlotsBeyond(r.setup.Relay.TraceRetention.Duration), KeepFrom: r.timetable.KeepFrom,
 		Refilling: func() bool { return r.store.WholeFrom() == repair.Refilling || r.store.Unchecked() },
 	})
 	if err != nil {
@@ -110,10 +109,10 @@ func (r *Relay) awaitLull(ctx context.Context) {
 // published, so that the record outlives either relay.
 func (r *Relay) recordDelivery(e delivery.Delivered) {
 	var err error
-	switch contested := e.Contested && r.level() >= level.Mended; {
+	switch {
 	case e.TraceOnly:
-		err = r.ledger.EstimateTrace(e.Bid, contested)
-	case contested:
+		err = r.ledger.EstimateTrace(e.Bid, e.Contested)
+	case e.Contested:
 		err = r.ledger.Contest(e.Bid)
 	case e.Doubtful:
 		err = r.ledger.Estimate(e.Bid)

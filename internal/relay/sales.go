@@ -7,8 +7,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
-	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 	"github.com/tollgate-relay/tollgate/internal/records/sales"
@@ -19,9 +17,7 @@ func (r *Relay) sales() sales.Folder {
 }
 
 func (r *Relay) keepSale(e delivery.Keep) {
-	if r.level() < level.Mended {
-		return
-	} else if e.NoLonger {
+	if e.NoLonger {
 		r.sales().Drop(e.Sale)
 	} else if err := r.sales().Keep(e.Sale); err != nil {
 		r.log.Warn("could not store a claim", "slot", e.Sale.Key.Slot, "error", err)
@@ -30,7 +26,7 @@ func (r *Relay) keepSale(e delivery.Keep) {
 
 // keepForgotten comes before this run's first checkpoint, which would hide the loss of the last.
 func (r *Relay) keepForgotten(found datadir.Contents) (err error) {
-	if found.Checkpoint != nil || membership.LevelOn(found.Records) < level.Mended {
+	if found.Checkpoint != nil || len(found.Records) == 0 {
 		return nil
 	}
 	var last auction.Slot

@@ -1,12 +1,12 @@
 package eth_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 )
 
 func TestAGloasHeaderHasTheCoinbase(t *testing.T) {
@@ -17,11 +17,12 @@ func TestAGloasHeaderHasTheCoinbase(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, eth.Address(bid.Rank.Builder[:]), header.Coinbase())
 
-	f.validator.Level = func() level.Level { return level.First }
-	earlier, err := f.validate(f.submit())
+	// A bid that was stored at level 6 has no coinbase.
+	const extendedAt, extensionAt = 4, 7 + eth.SignedTraceSize
+	earlier, end := *bid, extensionAt+int(bid.Header[extendedAt])
+	earlier.Header = slices.Delete(slices.Clone(bid.Header), end-len(eth.Address{}), end)
+	earlier.Header[extendedAt] -= byte(len(eth.Address{}))
+	header, err = eth.ParseHeader(&earlier)
 	require.NoError(t, err)
-	require.Equal(t, bid.ID, earlier.ID)
-	require.Len(t, earlier.Header, len(bid.Header)-len(eth.Address{}), "v0.6.0 must be able to read it")
-	_, err = eth.ParseHeader(earlier)
-	require.NoError(t, err)
+	require.Zero(t, header.Coinbase())
 }

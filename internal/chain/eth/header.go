@@ -16,7 +16,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -28,7 +27,7 @@ import (
 //	2 bytes         the number of blobs
 //	332 bytes       the builder's signed trace
 //	0 or 52 bytes   its extension
-//	0 or 20 bytes   the block's coinbase, from Gloas and level 7 on
+//	0 or 20 bytes   the block's coinbase, from Gloas on, except in bids that v0.6.0 stored
 //	32 bytes each   the aliases of the blobs' pieces
 //	the rest        the offer in SSZ: a BuilderBid, or from Gloas on a gloasOffer
 const (
@@ -58,11 +57,11 @@ func bidID(trace SignedTrace, root auction.Hash) auction.Hash {
 }
 
 // newBid summarises a payload whose block hash has been checked.
-func newBid(attributes *Attributes, registration Registration, p payload.Payload, b *submission.Body, frame *Frame, transactionsRoot auction.Hash, at level.Level) (*auction.Bid, error) {
+func newBid(attributes *Attributes, registration Registration, p payload.Payload, b *submission.Body, frame *Frame, transactionsRoot auction.Hash) (*auction.Bid, error) {
 	header := binary.LittleEndian.AppendUint32([]byte{byte(frame.Fork)}, uint32(len(b.Transactions)))
 	header = binary.LittleEndian.AppendUint16(header, uint16(len(b.Blobs)))
 	extension := frame.Trace.extension()
-	if frame.Fork >= Gloas && at >= level.Mended {
+	if frame.Fork >= Gloas {
 		extension = append(extension, frame.Execution.FeeRecipient[:]...)
 	}
 	header = append(frame.Trace.Append(header), extension...)
@@ -200,7 +199,7 @@ func (h *Header) readOffer(encoded []byte) (blockHash phase0.Hash32, err error) 
 // Trace returns what the builder signed.
 func (h *Header) Trace() SignedTrace { return h.trace }
 
-// Coinbase returns the block's own fee recipient, or zero for a Gloas bid that entered at level 6.
+// Coinbase returns the block's own fee recipient, or zero for a Gloas bid that was stored at level 6.
 func (h *Header) Coinbase() Address { return h.coinbase }
 
 // ProposerFeeRecipient returns whom the bid pays in the end. A trace may name the network's wallet instead.

@@ -11,7 +11,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/kzg"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -23,8 +22,6 @@ type Validator struct {
 	BlobPatience time.Duration
 	// VerifyBlob is kzg.Verify, unless a test replaces it before use.
 	VerifyBlob func(context.Context, Fork, auction.PublicKey, submission.BlobPiece) error
-	// Level says which headers every peer can read. It is the newest, unless it is replaced before use.
-	Level func() level.Level
 
 	network      *Network
 	transactions *transactionChecker
@@ -34,7 +31,6 @@ type Validator struct {
 // NewValidator returns a Validator for one network.
 func NewValidator(network *Network) *Validator {
 	v := &Validator{VerifyBlob: kzg.Verify, network: network, transactions: newTransactionChecker()}
-	v.Level = func() level.Level { return level.Newest }
 	v.blobs = newBlobChecker(v.verifyBlob)
 	return v
 }
@@ -99,7 +95,7 @@ func (v *Validator) Summarise(trace SignedTrace, p payload.Payload, attributes *
 		return nil, nil, err
 	}
 	frame.Trace = trace // which has the wallet
-	bid, err = newBid(attributes, registration, p, b, frame, digest.sszRoot, v.Level())
+	bid, err = newBid(attributes, registration, p, b, frame, digest.sszRoot)
 	return bid, unproven, err
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -67,7 +66,7 @@ func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
 	}
 	asker, _ := g.host.Roster.Member(to.Peer)
 	state.Held, state.Progress = held, g.Visibility.Describe(asker.Voter)
-	if !asker.Voter && g.host.Level >= level.Mended {
+	if !asker.Voter {
 		state.TimeDoubt = g.clock.Doubt()
 	}
 	for _, step := range g.lacked(pull) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/visibility"
@@ -22,7 +21,7 @@ func (g *Gossip) mergeInLane(step register.Step) (changed bool) {
 	if parent.Lanes, changed = parent.Lanes.Merge(step); changed {
 		host.Assert(parent.Lanes.Of(step.Bid.Rank.Builder).IsStaircase(), "each step of a lane is newer than the last, and visible later")
 	}
-	if step.Bid.Pledged && !step.Bid.IsCut() && g.host.Level >= level.Mended {
+	if step.Bid.Pledged && !step.Bid.IsCut() {
 		return changed
 	}
 	var beneath bool

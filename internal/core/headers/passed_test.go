@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 )
 
 func TestAQueryForPassedBidsLeavesOutPledges(t *testing.T) {
@@ -48,7 +47,6 @@ func TestAStreamIsNotSteppedDownWhileItsLeaderRaisesOnCollateral(t *testing.T) {
 
 func TestAStreamShowsABuilderThatRaisesFasterThanItIsSimulated(t *testing.T) {
 	r := newRelay().at(start).refresh()
-	r.host.Level = level.Mended
 	r.store(5, 0)
 	step := func(sequence uint64, pledged bool) *auction.Bid {
 		rank := auction.Rank{Value: auction.Wei(100 + sequence), Builder: auction.PublicKey{1}}

@@ -10,12 +10,12 @@ import "fmt"
 type Level uint8
 
 const (
-	// First is v0.6.0's, and that of a network whose roster names none.
-	First Level = 6
-	// Mended has the fixes of v0.6.1 that v0.6.0 could not work beside.
-	Mended Level = 7
+	// Unnamed is that of a stored folder or roster which names none, as v0.6.0's do. Fingerprints depend on it.
+	Unnamed Level = 6
+	// Oldest is the lowest that this release speaks. It reads the data of every lower one, and raises that to Oldest.
+	Oldest Level = 8
 	// Newest is the highest that this release knows.
-	Newest = Mended
+	Newest = Oldest
 )
 
 // Range is the levels at which a relay can work, both included.
@@ -25,7 +25,7 @@ type Range struct {
 }
 
 // Supported returns this release's range.
-func Supported() Range { return Range{First, Newest} }
+func Supported() Range { return Range{Oldest, Newest} }
 
 // Agree returns the highest level in both ranges. If there is none, it returns the nearest of the other's.
 func (r Range) Agree(other Range) (level Level, agreed bool) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
@@ -162,7 +163,7 @@ func TestAFenceAcrossMissedRostersAddsNoLink(t *testing.T) {
 	require.EqualValues(t, 20, teller.list[0].Paxos.Fence())
 
 	l := start(t, config)
-	l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Roster: 1, Inner: &message.Prepare{Paxos: teller.list[0].Paxos}}})
+	l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Level: level.Oldest, Roster: 1, Inner: &message.Prepare{Paxos: teller.list[0].Paxos}}})
 	assert.EqualValues(t, 20, l.list[0].Paxos.Fence())
 	assert.EqualValues(t, 1, l.chain.head().Fingerprint)
 }

@@ -167,7 +167,7 @@ func New(config Config, now node.Time) (*Epochs, error) {
 		roll: seats.New(config.Node.Self, now.Mono), wholeSince: now.Mono, lineages: map[roster.RelayID]lineage{},
 		idle: map[roster.RelayID]bool{}, startedAt: now.Mono,
 	}
-	l.config.Offers, l.levelOnDisk, l.risen = cmp.Or(config.Offers, level.Supported()), LevelOn(config.Saved), level.First
+	l.config.Offers, l.levelOnDisk, l.risen = cmp.Or(config.Offers, level.Supported()), LevelOn(config.Saved), level.Oldest
 	l.config.Node.Marks = recovery.NewMarks()
 	for _, record := range config.Saved {
 		if err := l.load(record); err != nil {
@@ -239,7 +239,7 @@ func (l *Epochs) candidate() *epoch {
 func (l *Epochs) add(held Epoch, saved node.Durable) *epoch {
 	t := &epoch{Epoch: held, Durable: saved, tenure: saved.Recovery.Tenure}
 	l.config.Node.Marks.Merge(t.Members, saved.Recovery)
-	t.Level, t.Untraced = max(t.Level, t.Seating.RisesTo, t.FirstLevel, level.First), true
+	t.Level, t.Untraced = max(t.Level, t.Seating.RisesTo, t.FirstLevel, level.Oldest), true
 	if t.lists(l.config.Node.Self, l.config.Key) && t.Level <= l.config.Offers.Newest {
 		config := l.config.Node
 		config.Roster, config.CloseAt, config.Saved, config.Seed = t.Members, t.CloseAt, saved, l.random.Uint64()

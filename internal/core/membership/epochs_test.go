@@ -64,7 +64,7 @@ func TestARequestGoesToTheRosterOfItsSlot(t *testing.T) {
 // The next auction can open while the old roster's last block is still due.
 func TestANewMemberIsNotReadyWhileBlocksAreDueThatItCannotDeliver(t *testing.T) {
 	l := start(t, Config{Installed: fileOf(2), Saved: []Record{{Document: []byte{2}, From: 10}}})
-	l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Roster: 2, Inner: &message.Stored{Bid: auction.Bid{Key: auction.Key{Slot: 10}}}}})
+	l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Level: level.Oldest, Roster: 2, Inner: &message.Stored{Bid: auction.Bid{Key: auction.Key{Slot: 10}}}}})
 	assert.Equal(t, NotAMember, l.Ready(node.Time{Wall: 9300 * time.Millisecond}))
 	assert.NotEqual(t, NotAMember, l.Ready(node.Time{Wall: 9400 * time.Millisecond}))
 }
@@ -75,7 +75,7 @@ func TestASlotIsForgottenOnceThoughTwoRostersRun(t *testing.T) {
 	forgotten := 0
 	for _, under := range []roster.Fingerprint{1, 2} {
 		stored := &message.Stored{Bid: auction.Bid{Key: auction.Key{Slot: 10}}}
-		if _, at := find[window.Forget](l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Roster: under, Inner: stored}})); at >= 0 {
+		if _, at := find[window.Forget](l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Level: level.Oldest, Roster: under, Inner: stored}})); at >= 0 {
 			forgotten++
 		}
 	}
@@ -90,7 +90,7 @@ func TestTheCheckpointIsReplacedBeforeAVoteLeaves(t *testing.T) {
 	})
 	l.Step(node.Time{}, node.Tick{})
 	claim := &message.Claim{Slot: 1, Root: auction.Hash{7}}
-	effects := l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Roster: 1, Inner: claim}})
+	effects := l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Level: level.Oldest, Roster: 1, Inner: claim}})
 	checkpoint, written := find[Checkpoint](effects)
 	_, sent := find[host.Send](effects)
 	require.Equal(t, 0, written)
@@ -151,14 +151,14 @@ func TestARosterOfAnotherNetworkIsNeitherStartedFromNorAdopted(t *testing.T) {
 
 	l := start(t, Config{Installed: refounded})
 	l.hear(2, 10, false)
-	assert.Equal(t, []Epoch{{File: refounded, Level: level.First}}, l.List())
+	assert.Equal(t, []Epoch{{File: refounded, Level: level.Oldest}}, l.List())
 }
 
 func TestANewVoterMakesUpNoQuorumOfACandidateWhileItIsFilling(t *testing.T) {
 	for _, filling := range []bool{true, false} {
 		l := start(t, Config{Installed: fileOf(2), Saved: []Record{{Document: []byte{1}}}, Filling: func() bool { return filling }})
 		replies := func(under roster.Fingerprint) bool {
-			effects := l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Roster: under, Inner: &message.Pull{}}})
+			effects := l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Level: level.Oldest, Roster: under, Inner: &message.Pull{}}})
 			return slices.ContainsFunc(effects, func(effect host.Effect) bool {
 				send, _ := effect.(host.Send)
 				sent, ok := send.Message.(*message.Under)

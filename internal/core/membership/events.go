@@ -7,7 +7,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
@@ -94,7 +93,7 @@ func (l *Epochs) receive(received node.Received) {
 	switch m := received.Message.(type) {
 	case *message.Under:
 		t := l.find(m.Roster)
-		if t == nil || max(m.Level, level.First) != t.Level {
+		if t == nil || m.Level != t.Level {
 			l.informants = append(l.informants[:0], received.From)
 			return
 		}

@@ -23,7 +23,7 @@ type File struct {
 	Fingerprint roster.Fingerprint
 	// Network is the full name of the network, which no successor changes.
 	Network string
-	// FirstLevel is the level at which the network was founded, or zero for level.First.
+	// FirstLevel is the level at which the network was founded, or zero for level.Unnamed.
 	FirstLevel level.Level
 	Version    uint32
 	// Replaces is zero for a network's first roster, which needs nobody to make way.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/host"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership/seats"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -82,7 +81,7 @@ func (l *Epochs) onWhichRoster(from roster.RelayID, inquiry *message.WhichRoster
 	if inquiry.Start != l.chain.start() || slices.ContainsFunc(held, func(e message.Epoch) bool { return !slices.Contains(inquiry.Known, e) }) {
 		answer = &message.InForce{Chain: writeLinks(l.chain.links), Partial: l.chain.partial, Held: held}
 	}
-	answer.CannotVote = l.LacksWitness() && l.latest().Level >= level.Mended
+	answer.CannotVote = l.LacksWitness()
 	l.send([]roster.RelayID{from}, answer)
 }
 

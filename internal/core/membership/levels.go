@@ -35,19 +35,19 @@ func (l *Epochs) Outdated() error {
 
 // LevelOn returns the level that a disk's records have reached.
 func LevelOn(records []Record) level.Level {
-	reached := level.First
+	reached := level.Unnamed
 	for _, record := range records {
 		reached = max(reached, record.Level)
 	}
 	return reached
 }
 
-// savedLevel leaves a record as the first release with levels wrote it, until a rise is agreed.
+// savedLevel names no rise until it is agreed, so that the release before can still open the folder.
 func (t *epoch) savedLevel() level.Level {
-	if t.decided() && t.Level > level.First {
+	if t.decided() {
 		return t.Level
 	}
-	return 0
+	return level.Oldest
 }
 
 // passLevelsOn raises each roster to the level of the one before.

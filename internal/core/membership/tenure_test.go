@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
@@ -39,7 +40,7 @@ func TestOnlyAQuorumOfItsSuccessorTakesARostersSlotsAway(t *testing.T) {
 func TestGossipBringsNoAbandonedHandoverBack(t *testing.T) {
 	l := servedSlot100(t)
 	prepare := &message.Prepare{Paxos: paxos.State{Chosen: paxos.Handover{To: 2, From: 50}}}
-	l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Roster: 1, Inner: prepare}})
+	l.Step(node.Time{}, node.Received{From: 1, Message: &message.Under{Level: level.Oldest, Roster: 1, Inner: prepare}})
 	require.Zero(t, l.latest().Paxos)
 }
 

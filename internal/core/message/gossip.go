@@ -86,7 +86,7 @@ type State struct {
 	// Offers are only for an asker that is Recovering.
 	Offers []Offer
 	// TimeDoubt is the sender's about Network, for a follower.
-	TimeDoubt TimeDoubt `level:"7"`
+	TimeDoubt TimeDoubt
 }
 
 // TimeDoubt is how much earlier, and how much later, than a relay's network time it may be.

@@ -45,5 +45,5 @@ type KnownLanes struct {
 	// Digest takes the place of Tops once the slot takes no bids.
 	Digest *auction.Hash
 	// Unpledged has, for each top that is a pledge, the last step that is not.
-	Unpledged []register.LaneName `level:"7"`
+	Unpledged []register.LaneName
 }

@@ -50,7 +50,7 @@ type InForce struct {
 	// Held has those whose slots may not be over.
 	Held []Epoch
 	// CannotVote is set by a voter that has yet to earn back its vote under its latest roster.
-	CannotVote bool `level:"7"`
+	CannotVote bool
 }
 
 // Link is an agreed roster, whose slots end before Until.

@@ -108,7 +108,7 @@ type Span struct {
 	Since, Until Milli
 	Oldest       auction.Slot
 	// Doubts is empty if the voter has had none. Otherwise those before its first are unknown.
-	Doubts []Doubt `level:"7"`
+	Doubts []Doubt
 }
 
 // Doubt names the voters that a word does not count on, from a moment until the next Doubt.

@@ -15,8 +15,8 @@ type Message struct {
 	Inventory *Inventory
 	Order     *Order
 	Stored    *Stored
-	Poll      *Poll   `level:"7"`
-	Polled    *Polled `level:"7"`
+	Poll      *Poll
+	Polled    *Polled
 }
 
 // Poll asks a relay to make sure that its bids before a slot are archived, and how far it has.

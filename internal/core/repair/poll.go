@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -21,21 +20,11 @@ type poll struct {
 	round   uint64
 	askedAt time.Duration
 	// answers are this round's, and earlier has the last of those before.
-	answers, earlier map[roster.RelayID]answer
+	answers, earlier map[roster.RelayID]Polled
 	// cleared is the slot before which every bid has been shown to be archived, and wanted the one that was last asked for.
 	cleared, wanted auction.Slot
 	// hasty is set if that did without a voter that is gone, and begun once TakeBack has been called.
 	hasty, begun bool
-	// watching is set while there may be voters of v0.6.0: see earlier.go.
-	watching bool
-	// disowned is how far they were last seen to have got, and movedAt the closed slot when that last rose.
-	disowned, movedAt auction.Slot
-}
-
-type answer struct {
-	Polled
-	// unasking is set if the sender lets slots expire without a poll.
-	unasking bool
 }
 
 // TakeBack reports, once, that Cleared has started again from nothing. The disk must then take copies of any slot.
@@ -52,23 +41,20 @@ func (p *poll) noteReturn() {
 }
 
 // Cleared returns how far the slots before one may expire at a relay with an archive. If that is short of it, it polls for more.
-func (m *Machine) Cleared(now time.Duration, before auction.Slot, at level.Level) auction.Slot {
+func (m *Machine) Cleared(now time.Duration, before auction.Slot) auction.Slot {
 	p := &m.poll
 	if p.wanted = before; p.cleared < before && (len(p.answers) == 0 || len(p.answers) == len(m.asked) || now >= p.askedAt+queryInterval) {
-		m.askArchived(now, at)
+		m.askArchived(now)
 	}
 	return min(before, p.cleared)
 }
 
-func (m *Machine) askArchived(now time.Duration, at level.Level) {
+func (m *Machine) askArchived(now time.Duration) {
 	p := &m.poll
 	maps.Copy(p.earlier, p.answers)
 	clear(p.answers)
 	p.round, p.askedAt = p.round+1, now
 	question := Message{Poll: &Poll{Round: p.round, Before: p.wanted}}
-	if at < level.Mended {
-		question = Message{Query: Poll{Round: p.round, Before: max(p.wanted, m.disownedUnasked())}.asQuery()}
-	}
 	for _, id := range m.asked {
 		m.send(now, id, question)
 	}
@@ -83,7 +69,7 @@ func (m *Machine) polled(question Poll) *Polled {
 	return own
 }
 
-func (m *Machine) takePolled(from roster.RelayID, a answer) {
+func (m *Machine) takePolled(from roster.RelayID, a Polled) {
 	p := &m.poll
 	if a.Round != p.round {
 		return
@@ -105,13 +91,6 @@ func (m *Machine) isArchived(before auction.Slot) bool {
 		return false
 	} else if !slices.ContainsFunc(m.asked, waits) {
 		return true
-	}
-	disowned := m.disownedUnasked()
-	if slices.ContainsFunc(m.asked, func(id roster.RelayID) bool {
-		a, known := p.latest(id)
-		return known && disowned > 0 && a.Below < min(before, disowned+1)
-	}) {
-		return false // its bids may no longer be on a quorum
 	}
 	// A follower does not know the former rosters.
 	return m.votes() && !slices.ContainsFunc(m.rosters(), func(r Former) bool {

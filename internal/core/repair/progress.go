@@ -30,7 +30,7 @@ func (m *Machine) Progress(now time.Duration) Progress {
 		pending += max(1, p.left-p.copied, p.copies)
 	}
 	needed := m.past.Untraced
-	if needed || m.mayPassOverWaiting(now) {
+	if needed {
 		pending++
 	}
 	for id, p := range m.peers {

@@ -128,7 +128,7 @@ func New(now time.Duration, config Config) *Machine {
 		wholeFrom: config.WholeFrom,
 		width:     cmp.Or(config.Width, RangeWidth),
 		parts:     map[auction.Slot]holdings{},
-		poll:      poll{round: config.Incarnation + 1<<63, answers: map[roster.RelayID]answer{}, earlier: map[roster.RelayID]answer{}},
+		poll:      poll{round: config.Incarnation, answers: map[roster.RelayID]Polled{}, earlier: map[roster.RelayID]Polled{}},
 		archived:  config.Archived,
 	}
 	if config.Mark == markOf(m.home, m.oldest) && m.wholeFrom != Refilling {
@@ -271,18 +271,14 @@ func (m *Machine) Receive(now time.Duration, from roster.RelayID, msg Message) {
 	switch {
 	case msg.Hello != nil && from != m.self:
 		m.hear(now, from, msg.Hello)
-	case msg.Inventory != nil && msg.Inventory.Round == m.poll.round && slices.Contains(m.asked, from):
-		m.takePolled(from, msg.Inventory.asAnswer())
 	case msg.Inventory != nil && slices.Contains(m.asked, from):
 		m.reached(now, from)
 		m.takeInventory(now, from, msg.Inventory)
 	case msg.Polled != nil && slices.Contains(m.asked, from):
-		m.takePolled(from, answer{Polled: *msg.Polled})
+		m.takePolled(from, *msg.Polled)
 	case !m.isMember(from):
 	case msg.Poll != nil:
 		m.send(now, from, Message{Polled: m.polled(*msg.Poll)})
-	case msg.Query != nil && msg.Query.isPoll():
-		m.answerPollInQuery(now, from, msg.Query)
 	case msg.Query != nil:
 		m.effects.Lists = append(m.effects.Lists, List{from, *msg.Query})
 	case msg.Order != nil && msg.Order.From != m.self && len(msg.Order.Refs) > 0 && len(msg.Order.Refs) <= MaxOrdered:

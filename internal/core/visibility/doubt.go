@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/agreement"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -24,9 +23,6 @@ func (t *Table) Heard(from roster.RelayID) {
 // doubted returns the voters that may be lost, if this one is about to speak past a step that others may have.
 func (t *Table) doubted(until message.Milli) agreement.Voters {
 	h := t.host
-	if h.Level < level.Mended {
-		return 0
-	}
 	var silent []roster.Region
 	for region := range h.Roster.Regions() {
 		if region != h.Self.Region && h.Now-t.heardAt[region] > quiet {

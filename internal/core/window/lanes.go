@@ -12,7 +12,7 @@ import (
 type Parent struct {
 	Key   auction.Key
 	Lanes register.Lanes
-	// Unpledged are the lanes as they would be had no bid been pledged. Before level.Mended they are the same as Lanes.
+	// Unpledged are the lanes as they would be had no bid been pledged.
 	Unpledged register.Lanes
 
 	digested register.Lanes

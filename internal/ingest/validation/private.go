@@ -7,7 +7,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/courier"
@@ -30,9 +29,6 @@ func (p *Pipeline) newPrivacy(offer *ingest.Offer, fork eth.Fork) *privacy {
 
 // ownerOf goes by the address too unless the sender has logged in, since anyone can replay a signed trace.
 func (p *Pipeline) ownerOf(offer *ingest.Offer) uint64 {
-	if p.Validator.Level() < level.Mended {
-		return 0
-	}
 	name := offer.Trace.Builder[:]
 	if !offer.Authenticated {
 		name = append(name, offer.Sender...)

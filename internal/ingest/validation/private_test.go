@@ -12,7 +12,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/payload/courier"
 )
 
@@ -49,20 +48,13 @@ func TestABidTakesNoLessWorkForARivalsHavingItsBlob(t *testing.T) {
 	})
 }
 
-func TestABlobIsCheckedAndSentOnceIfItIsSharedOrAtLevel6(t *testing.T) {
+func TestABlobIsCheckedAndSentOnceIfItIsShared(t *testing.T) {
 	body := ethtest.NewBody(eth.Fulu, 1, 5000, 1)
-	for _, prepare := range []func(*world){
-		func(w *world) { w.Validator.Level = func() level.Level { return level.First } },
-		func(w *world) {
-			w.Payloads.Use(func(c *courier.Courier) { c.Publish(attributes.Slot, body.Blobs[0].Piece) })
-		},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			w := newWorld(t)
-			prepare(w)
-			w.workFor(t, 0, body)
-			rivals, _ := w.workFor(t, 1, body)
-			require.Zero(t, rivals)
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.Payloads.Use(func(c *courier.Courier) { c.Publish(attributes.Slot, body.Blobs[0].Piece) })
+		w.workFor(t, 0, body)
+		rivals, _ := w.workFor(t, 1, body)
+		require.Zero(t, rivals)
+	})
 }

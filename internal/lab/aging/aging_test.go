@@ -14,7 +14,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/timetable"
 	"github.com/tollgate-relay/tollgate/internal/payload/archive"
@@ -35,7 +34,6 @@ type world struct {
 	*testing.T
 	// plot picks the faults, and dice all that their timing may change.
 	plot, dice *rand.Rand
-	level      level.Level
 	began      time.Time
 	links      *replicatedtest.Network
 	voters     []*voter
@@ -51,15 +49,11 @@ type world struct {
 	archived      map[*auction.Bid]bool
 }
 
-func TestOldBidsAndTheirTracesOutlastFaults(t *testing.T) { playSeeds(t, level.Newest) }
-
-func TestOldBidsAndTheirTracesOutlastFaultsAtLevel6(t *testing.T) { playSeeds(t, level.First) }
-
-func playSeeds(t *testing.T, at level.Level) {
+func TestOldBidsAndTheirTracesOutlastFaults(t *testing.T) {
 	t.Parallel()
 	for seed := range *seeds {
 		bubble.Run(t, fmt.Sprint(seed), func(t *testing.T) {
-			w := newWorld(t, seed, at)
+			w := newWorld(t, seed)
 			for range faults {
 				w.trade(w.plot.IntN(5))
 				w.strike(w.voters[w.plot.IntN(len(w.voters))])
@@ -75,7 +69,7 @@ func playSeeds(t *testing.T, at level.Level) {
 
 func TestAVoterThatWasAwayVouchesForNoSlotThatExpiredJustBeforeAWipe(t *testing.T) {
 	bubble.Run(t, "three voters", func(t *testing.T) {
-		w := newWorld(t, 6, level.Newest) // with no archive or traces
+		w := newWorld(t, 6) // with no archive or traces
 		wiped, other, away := w.voters[0], w.voters[1], w.voters[2]
 		away.stop()
 		w.trade(2)
@@ -100,14 +94,14 @@ func TestAVoterThatWasAwayVouchesForNoSlotThatExpiredJustBeforeAWipe(t *testing.
 	})
 }
 
-func newWorld(t *testing.T, seed uint64, at level.Level) *world {
+func newWorld(t *testing.T, seed uint64) *world {
 	var members []roster.Member
 	for id, region := range [][]roster.Region{{0, 1, 2}, {0, 1, 2, 3, 4}, {0, 0, 0, 1, 2}}[seed%3] {
 		members = append(members, roster.Member{ID: roster.RelayID(id), Region: region, Voter: true})
 	}
 	shared := archive.Folder(t.TempDir())
 	w := &world{
-		T: t, level: at, plot: rand.New(rand.NewPCG(seed, 0)), dice: rand.New(rand.NewPCG(seed, 1)), began: time.Now(), links: replicatedtest.New(t, members),
+		T: t, plot: rand.New(rand.NewPCG(seed, 0)), dice: rand.New(rand.NewPCG(seed, 1)), began: time.Now(), links: replicatedtest.New(t, members),
 		retention: 2 * slotTime, traceSlots: auction.Slot(seed % 2 * 900), archives: seed/2%2 == 0, archive: archive.NewReader(shared, [32]byte{}),
 		acked: map[auction.Slot][]*auction.Bid{}, archived: map[*auction.Bid]bool{},
 	}

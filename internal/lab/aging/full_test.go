@@ -8,13 +8,12 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 )
 
 // freeFullDisks shortens retention at three full disks, two of which were refilled after the slot that it returns.
 func freeFullDisks(t *testing.T, beforeRestart func(*voter, auction.Slot)) (*world, auction.Slot) {
-	w := newWorld(t, 3, level.Newest) // with traces and no archive
+	w := newWorld(t, 3) // with traces and no archive
 	w.retention = 600 * slotTime
 	w.restartInTurn(func(*voter) {})
 	w.trade(8)

@@ -18,7 +18,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/timetable"
@@ -107,7 +106,7 @@ func (v *voter) SendBulk(to roster.RelayID, ch transport.Channel, parts [][]byte
 }
 
 func (v *voter) start(intact bool) {
-	w, quiet, inForce := v.world, slog.New(slog.DiscardHandler), func() level.Level { return v.world.level }
+	w, quiet := v.world, slog.New(slog.DiscardHandler)
 	times := timetable.Timetable{SlotDuration: slotTime, Retention: w.retention}
 	bids, err := store.Open(storetest.Dir, store.Options{FS: disk{v.folder.bids, &v.full}})
 	require.NoError(w, err)
@@ -115,7 +114,7 @@ func (v *voter) start(intact bool) {
 	var rows *ledger.Ledger
 	filler := archive.NewFiller(archive.Config{Shelf: &v.shelf, Store: bids, Closed: w.closed, Pace: pace.New(1e10, nil), Logger: quiet})
 	config := repairer.Config{
-		Self: v.id, Term: repair.Term{Roster: w.links.Roster}, Network: v, Store: bids, Closed: w.closed, Level: inForce,
+		Self: v.id, Term: repair.Term{Roster: w.links.Roster}, Network: v, Store: bids, Closed: w.closed,
 		Deleting: func(before auction.Slot) { rows.Retire(before) },
 	}
 	if w.archives {
@@ -128,7 +127,7 @@ func (v *voter) start(intact bool) {
 	rows, err = ledger.Open(ledger.Config{
 		Dir: v.folder.ledger, Self: v.id, Roster: w.links.Roster, Peers: w.links.Ports[v.id], Group: tables, Store: bids, Closed: w.closed,
 		Repaired: func() bool { return repairs.Progress().Whole }, Refilling: func() bool { return bids.WholeFrom() == repair.Refilling },
-		TraceSlots: w.traceSlots, KeepFrom: times.KeepFrom, Level: inForce, AwaitLull: func(context.Context) {}, Logger: quiet,
+		TraceSlots: w.traceSlots, KeepFrom: times.KeepFrom, AwaitLull: func(context.Context) {}, Logger: quiet,
 	})
 	require.NoError(w, err)
 

@@ -141,7 +141,7 @@ func (f *Fault) validate(files tomlfile.Layers, prefix string, network *Network)
 	files.Require(f.By.Duration != 0 || f.Kind != ClockOffset && f.Kind != SlowDisk, prefix+"by", `missing: write a time, like "500ms"`)
 	files.Require(f.By.Duration >= 0 || f.Kind == ClockOffset, prefix+"by", "must not be negative")
 	files.Require(f.Mbit >= 0, prefix+"mbit", "must not be negative")
-	files.Require(f.Level == 0 || f.Kind == Restart && f.Level >= level.First, prefix+"level", "needs kind = %q, and is at least %d", Restart, level.First)
+	files.Require(f.Level == 0 || f.Kind == Restart && f.Level >= level.Oldest, prefix+"level", "needs kind = %q, and is at least %d", Restart, level.Oldest)
 	requireShare(files, prefix+"loss", f.Loss)
 }
 

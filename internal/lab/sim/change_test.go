@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -22,13 +21,8 @@ func smallCoop(t *testing.T, followers ...roster.RelayID) *world {
 // coopOf has a region of two relays for each voter.
 func coopOf(t *testing.T, voters []roster.RelayID, followers ...roster.RelayID) *world {
 	t.Helper()
-	return coopAt(t, level.Newest, voters, followers...)
-}
-
-func coopAt(t *testing.T, first level.Level, voters []roster.RelayID, followers ...roster.RelayID) *world {
-	t.Helper()
 	sideBySide(t)
-	s := shape{firstLevel: first, slotDuration: 2 * time.Second, linkPercent: 50}
+	s := shape{slotDuration: 2 * time.Second, linkPercent: 50}
 	for site := range voters {
 		s.regions = append(s.regions, region{site: site, voters: 1, followers: 1})
 	}

@@ -1,13 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -71,9 +68,9 @@ func TestAFolderKeptThroughARollbackBringsNoHandoverBack(t *testing.T) {
 }
 
 // keptFolderCoop has gone back on a change, and ignores relay 1, which has not.
-func keptFolderCoop(t *testing.T, at level.Level) *world {
+func keptFolderCoop(t *testing.T) *world {
 	t.Helper()
-	w := coopAt(t, at, []roster.RelayID{0, 2, 4}, 1)
+	w := coopOf(t, []roster.RelayID{0, 2, 4}, 1)
 	w.goBackOn(w.successor(1, 2, 4), 1)
 	w.heal(only(w.relays[1]))
 	w.passSlots(2)
@@ -90,15 +87,15 @@ func (w *world) demandFirstRoster(at ...roster.RelayID) {
 }
 
 func TestAKeptFolderAndAWipedVoterBringNoHandoverBack(t *testing.T) {
-	w := keptFolderCoop(t, level.Mended)
+	w := keptFolderCoop(t)
 	w.rebuild(w.relays[2], ms)
 	w.passSlots(4)
 	w.demandFirstRoster(0, 2, 4)
 }
 
-func misleadAWipedVoter(t *testing.T, at level.Level) *world {
+func misleadAWipedVoter(t *testing.T) *world {
 	t.Helper()
-	w := keptFolderCoop(t, at)
+	w := keptFolderCoop(t)
 	w.partition(only(w.relays[1], w.relays[2]), 3*w.slotDuration)
 	w.rebuild(w.relays[2], ms)
 	w.passSlots(7)
@@ -106,16 +103,8 @@ func misleadAWipedVoter(t *testing.T, at level.Level) *world {
 	return w
 }
 
-func TestNobodyFollowsAMisledVoterAtLevel6(t *testing.T) {
-	var breach error
-	if misleadAWipedVoter(t, level.First).progress(4).Version > 1 {
-		breach = errors.New("the abandoned roster has taken over")
-	}
-	knownbug.Expect(t, "K22", breach)
-}
-
 func TestNobodyFollowsAWipedVoterThatHeardOnlyAKeptFolder(t *testing.T) {
-	w := misleadAWipedVoter(t, level.Mended)
+	w := misleadAWipedVoter(t)
 	w.demandFirstRoster(0, 4)
 	require.Contains(t, w.progress(4).Note, "ignores relay 1, relay 2")
 }

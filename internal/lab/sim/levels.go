@@ -13,9 +13,6 @@ import (
 // OneLevel is the promise that a roster has one level, which every voter had offered, and that nothing is used before its level.
 const OneLevel Property = "one-level"
 
-// earlierFrom, added to a seed, plays it at the level before the newest.
-const earlierFrom = pledgingFrom / 2
-
 // release is the program that a relay has installed.
 type release struct {
 	// newest is zero for this very release, and highestRun the highest that the relay has ever started.
@@ -23,7 +20,7 @@ type release struct {
 }
 
 func (r *release) offers() level.Range {
-	return level.Range{Oldest: level.First, Newest: cmp.Or(r.newest, level.Newest)}
+	return level.Range{Oldest: level.Oldest, Newest: cmp.Or(r.newest, level.Newest)}
 }
 
 // exitIfOutdated takes a moment, as a relay does. Its supervisor then starts it again.

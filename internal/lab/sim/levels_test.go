@@ -17,7 +17,7 @@ import (
 
 var upgradeSeeds = flag.Uint64("upgrade-seeds", 8, "how many seeds TestUpgradesAmidFaults plays")
 
-const thisLevel, nextLevel = level.Newest - 1, level.Newest
+const thisLevel, nextLevel = level.Newest, level.Newest + 1
 
 // runRelease restarts a relay on the release that offers a level.
 func (w *world) runRelease(r *relay, newest level.Level, span time.Duration) {
@@ -164,12 +164,5 @@ func TestAMessageNeedsTheLevelOfWhatIsSetInIt(t *testing.T) {
 	}
 	for want, inner := range map[level.Level]any{0: []item{{Old: 1}}, 7: []item{{}, {New: 1}}, 8: &kind{}} {
 		assert.Equal(t, want, levelNeeded(reflect.ValueOf(&message.Under{Inner: inner})))
-	}
-}
-
-func TestSeedsAtTheLastReleasesLevel(t *testing.T) {
-	sideBySide(t)
-	for first, count := range map[uint64]uint64{0: 20, replacingFrom: 5, pledgingFrom: 5, turmoilFrom: 5} {
-		Sweep(t.Context(), earlierFrom+first, earlierFrom+first+count, 1, 2, func(r Result) { assert.Empty(t, r.Violations, "seed %d", r.Seed) })
 	}
 }

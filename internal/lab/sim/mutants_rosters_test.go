@@ -91,7 +91,7 @@ var rostersMutants = []mutant{
 	},
 	{
 		"nodes talk only at one level", OneLevel, "membership/events.go",
-		"max(m.Level, level.First) != t.Level", "m.Level < level.First",
+		"m.Level != t.Level", "m.Level == 0",
 	},
 	{
 		"a relay runs no roster above its levels", OneLevel, "membership/epochs.go",

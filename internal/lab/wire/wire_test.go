@@ -39,6 +39,15 @@ func TestNoReleasedLevelChanges(t *testing.T) {
 	}
 }
 
+// The machine's memory outlasts a change of release, whatever levels the two have.
+func TestNoStoredLayoutChanges(t *testing.T) {
+	pinned, err := os.ReadFile("testdata/stored.txt")
+	require.NoError(t, err)
+	lines, err := Layouts(level.Newest, nil, internal+"records/datadir")
+	require.NoError(t, err)
+	require.Contains(t, lines, strings.TrimSpace(string(pinned)))
+}
+
 func TestOnlyWhatALaterLevelAddsLeavesALevelAsItWas(t *testing.T) {
 	path, err := filepath.Abs("testdata/sample/sample.go")
 	require.NoError(t, err)

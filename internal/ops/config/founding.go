@@ -45,9 +45,7 @@ func (r *Roster) Refounded(change Change, by time.Time) (*Roster, error) {
 		return nil, err
 	}
 	next.Found(by)
-	if next.FirstLevel = r.FirstLevel; change.Reached > max(r.FirstLevel, level.First) { // a member may be holding the level back
-		next.FirstLevel = change.Reached
-	}
+	next.FirstLevel = max(r.FirstLevel, change.Reached, level.Oldest) // a member may be holding the level back
 	last, err := r.WithVoting(change.Voting)
 	if err != nil {
 		return nil, err

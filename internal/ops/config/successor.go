@@ -44,7 +44,7 @@ func (r *Roster) validateSuccession(f *tomlfile.File) {
 func (r *Roster) Fingerprint() roster.Fingerprint {
 	hash := sha256.New()
 	fmt.Fprintf(hash, "%q %d %v %d\n", r.Network(), r.Version, r.Replaces, r.FirstSlot)
-	if r.FirstLevel > level.First {
+	if r.FirstLevel > level.Unnamed {
 		fmt.Fprintln(hash, r.FirstLevel)
 	}
 	for _, m := range slices.SortedFunc(slices.Values(r.Relays), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) }) {

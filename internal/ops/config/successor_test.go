@@ -235,7 +235,7 @@ func TestANewFoundingGoesByTheSeatsThatTheRelayLastSaw(t *testing.T) {
 func TestANewFoundingKeepsTheLevel(t *testing.T) {
 	r := firstRoster(t)
 	r.FirstLevel = 0
-	for reached, want := range map[level.Level]level.Level{0: 0, level.First: 0, level.Mended: level.Mended} {
+	for reached, want := range map[level.Level]level.Level{0: level.Oldest, level.Unnamed: level.Oldest, level.Oldest + 1: level.Oldest + 1} {
 		next, err := r.Refounded(Change{Reached: reached}, time.Now())
 		require.NoError(t, err)
 		require.Equal(t, want, next.FirstLevel)

@@ -1,13 +1,9 @@
 package repairer
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -18,18 +14,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/codec"
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/archive"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
-	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
 type fullShelf struct {
@@ -48,7 +40,7 @@ func (s *fullShelf) Put(ctx context.Context, name string, size int64, content io
 func (r *relay) retain(t *testing.T, shelf archive.Shelf) {
 	filler := archive.NewFiller(archive.Config{Shelf: shelf, Store: r.disk, Closed: lastClosed, Pace: pace.New(1e10, nil), Logger: slog.New(slog.DiscardHandler)})
 	r.apply(func(*repair.Machine, time.Duration) {
-		r.config.Archive, r.config.Level = filler, func() level.Level { return cmp.Or(r.cluster.level, level.Mended) }
+		r.config.Archive = filler
 	})
 	ctx, cancel := context.WithCancel(t.Context())
 	go filler.Run(ctx)
@@ -62,12 +54,6 @@ func (r *relay) retain(t *testing.T, shelf archive.Shelf) {
 	t.Cleanup(r.stop)
 }
 
-func atEachLevel(t *testing.T, test func(*testing.T, level.Level)) {
-	for _, at := range []level.Level{level.First, level.Mended} {
-		t.Run(fmt.Sprint("level ", at), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, at) }) })
-	}
-}
-
 // prompt is an archive that has everything.
 type prompt struct{}
 
@@ -75,8 +61,8 @@ func (prompt) Secure(before auction.Slot) auction.Slot { return before }
 func (prompt) Show(before auction.Slot) auction.Slot   { return before }
 
 func TestWipesLoseNoBidThatWaitsForTheArchive(t *testing.T) {
-	atEachLevel(t, func(t *testing.T, at level.Level) {
-		c, shelf := (&cluster{t: t, level: at}).fill(0), &fullShelf{Shelf: archive.Folder(t.TempDir())}
+	synctest.Test(t, func(t *testing.T) {
+		c, shelf := (&cluster{t: t}).fill(0), &fullShelf{Shelf: archive.Folder(t.TempDir())}
 		for slot := range auction.Slot(3) {
 			b := storetest.NewBuilder(1).Block(10 + slot)
 			c.blocks = append(c.blocks, b)
@@ -111,9 +97,9 @@ func TestWipesLoseNoBidThatWaitsForTheArchive(t *testing.T) {
 func TestAFollowerDisownsNoSlotThatItMayBeGivenToArchive(t *testing.T) {
 	members, err := roster.New([]roster.Member{{ID: 0}, {ID: 1, Voter: true}, {ID: 2, Region: 1, Voter: true}, {ID: 3, Region: 2, Voter: true}})
 	require.NoError(t, err)
-	atEachLevel(t, func(t *testing.T, at level.Level) {
+	synctest.Test(t, func(t *testing.T) {
 		follower := New(Config{Term: repair.Term{Roster: members}, Network: &relay{cluster: new(cluster)}, Store: storetest.Open(t, store.Options{}), Closed: lastClosed})
-		follower.config.Archive, follower.config.Level = prompt{}, func() level.Level { return at }
+		follower.config.Archive = prompt{}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		follower.Run(ctx)
@@ -124,8 +110,8 @@ func TestAFollowerDisownsNoSlotThatItMayBeGivenToArchive(t *testing.T) {
 }
 
 // disownedBeside returns how far relay 2 disowns, while the others' bid of slot 10 waits for their archive.
-func disownedBeside(t *testing.T, at level.Level, own ...storetest.Block) auction.Slot {
-	c, b := (&cluster{t: t, level: at}).fill(0), storetest.NewBuilder(1).Block(10)
+func disownedBeside(t *testing.T, own ...storetest.Block) auction.Slot {
+	c, b := (&cluster{t: t}).fill(0), storetest.NewBuilder(1).Block(10)
 	for _, r := range c.relays[:2] {
 		require.NoError(t, r.disk.Put(b.Bid, b.Payload, noon))
 		r.retain(t, &fullShelf{Shelf: archive.Folder(t.TempDir())})
@@ -139,12 +125,12 @@ func disownedBeside(t *testing.T, at level.Level, own ...storetest.Block) auctio
 }
 
 func TestAVoterWithNothingToArchiveDisownsNoSlotThatWaits(t *testing.T) {
-	atEachLevel(t, func(t *testing.T, at level.Level) { require.Less(t, disownedBeside(t, at), auction.Slot(10)) })
+	synctest.Test(t, func(t *testing.T) { require.Less(t, disownedBeside(t), auction.Slot(10)) })
 }
 
 func TestAVoterWhoseUploadsAreAheadDisownsNoSlotThatWaits(t *testing.T) {
-	atEachLevel(t, func(t *testing.T, at level.Level) {
-		require.EqualValues(t, 9, disownedBeside(t, at, storetest.NewBuilder(2).Block(30)))
+	synctest.Test(t, func(t *testing.T) {
+		require.EqualValues(t, 9, disownedBeside(t, storetest.NewBuilder(2).Block(30)))
 	})
 }
 
@@ -166,11 +152,9 @@ func TestAFullDiskDisownsNoMoreThanFreesIt(t *testing.T) {
 	require.NoError(t, err)
 	defer disk.Close()
 	full := New(Config{Term: repair.Term{Roster: threeVoters(t)}, Network: &relay{cluster: new(cluster)}, Store: disk, Closed: lastClosed})
-	for _, at := range []level.Level{level.First, level.Mended} {
-		full.config.Archive, full.config.Level = prompt{}, func() level.Level { return at }
-		require.NoError(t, full.Expire(50))
-		require.Zero(t, disk.VouchesFrom())
-	}
+	full.config.Archive = prompt{}
+	require.NoError(t, full.Expire(50))
+	require.Zero(t, disk.VouchesFrom())
 }
 
 func TestRetentionDoesWithoutAVoterUntilItReturnsWithALastCopy(t *testing.T) {
@@ -195,57 +179,6 @@ func TestRetentionDoesWithoutAVoterUntilItReturnsWithALastCopy(t *testing.T) {
 	})
 }
 
-// actAsEarlier has a relay take a poll for a plain query, as v0.6.0 does.
-func (r *relay) actAsEarlier() {
-	r.Handle(transport.Repair, func(from roster.RelayID, data []byte) {
-		var msg message
-		if codec.Unmarshal(data, &msg) == nil && msg.Audit != nil {
-			if assert.Nil(r.cluster.t, msg.Audit.Poll); msg.Audit.Query != nil {
-				msg.Audit.Query.Enough = max(msg.Audit.Query.Enough, 1)
-			}
-			data = codec.Marshal(&msg)
-		}
-		r.receive(from, data)
-	})
-}
-
-func TestRepairIsPendingWhileVotersOfV060DisownABidThatWaits(t *testing.T) {
-	for _, theyWaitToo := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			c, b, shelf := (&cluster{t: t, level: level.First}).fill(0), storetest.NewBuilder(1).Block(10), &fullShelf{Shelf: archive.Folder(t.TempDir())}
-			last, disowned := c.relays[2], auction.Slot(10)
-			pass := func(slots int) {
-				for range slots {
-					if c.later.Add(1); !theyWaitToo || shelf.mended.Load() {
-						disowned++
-					}
-					for _, r := range c.relays[:2] {
-						r.disk.Disown(disowned)
-						r.Progress()
-					}
-					time.Sleep(12 * time.Second)
-				}
-			}
-			for _, r := range c.relays[:2] {
-				r.actAsEarlier()
-			}
-			require.NoError(t, last.disk.Put(b.Bid, b.Payload, noon))
-			last.retain(t, shelf)
-			pass(5)
-			require.Positive(t, last.Pending())
-			shelf.mended.Store(true)
-			pass(3)
-			require.Zero(t, last.Pending())
-			require.Equal(t, disowned-1, last.disk.KeepsFrom())
-
-			require.NoError(t, c.relays[0].Doubt())
-			pass(2)
-			require.Zero(t, c.relays[0].Pending())
-			require.Positive(t, last.Pending(), "it is too soon to tell what that refill left out")
-		})
-	}
-}
-
 func TestAVoterNotesALapseOnlyOfBidsThatItCouldNotPassOn(t *testing.T) {
 	for expiring, lapsed := range map[int]uint64{1: 0, 2: 50} {
 		synctest.Test(t, func(t *testing.T) {
@@ -259,23 +192,4 @@ func TestAVoterNotesALapseOnlyOfBidsThatItCouldNotPassOn(t *testing.T) {
 			require.Equal(t, lapsed, c.relays[0].disk.Bookmark(store.Lapsed))
 		})
 	}
-}
-
-func TestABidThatWaitsIsRepairedBesideVotersOfV060(t *testing.T) {
-	var breach error
-	synctest.Test(t, func(t *testing.T) {
-		c, b := (&cluster{t: t, level: level.First}).fill(0), storetest.NewBuilder(1).Block(10)
-		for _, r := range c.relays[:2] {
-			r.actAsEarlier()
-			r.disk.Disown(50)
-		}
-		require.NoError(t, c.relays[2].disk.Put(b.Bid, b.Payload, noon))
-		c.relays[2].retain(t, &fullShelf{Shelf: archive.Folder(t.TempDir())})
-		require.NoError(t, c.relays[0].Doubt())
-		time.Sleep(20 * time.Second)
-		if !slices.ContainsFunc(c.relays[:2], func(r *relay) bool { return len(r.disk.Lacks([]auction.Ref{b.Ref()})) == 0 }) {
-			breach = errors.New("a bid that no archive has is on one disk")
-		}
-	})
-	knownbug.Expect(t, "A14", breach)
 }

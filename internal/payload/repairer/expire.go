@@ -71,7 +71,7 @@ func (r *Repairer) archived(before auction.Slot) auction.Slot {
 			r.config.Store.Reown() // a guess, or a start on a full disk, may also have gone too far
 			r.noteLosses(m)
 		}
-		end = m.Cleared(now, end, r.config.Level())
+		end = m.Cleared(now, end)
 	})
 	return max(end, 1) - 1
 }

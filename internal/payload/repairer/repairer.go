@@ -13,7 +13,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
@@ -44,9 +43,8 @@ type Config struct {
 	UntilLull func() time.Duration
 	// Deleting, if set, is called before retention deletes the bids before a slot.
 	Deleting func(before auction.Slot)
-	// Archive is nil if there is none. If it is set, so is Level, which returns the one in force.
+	// Archive is nil if there is none.
 	Archive Archive
-	Level   func() level.Level
 	Logger  *slog.Logger
 }
 
@@ -250,9 +248,7 @@ func (r *Repairer) tickLoop(ctx context.Context) {
 		r.apply(func(m *repair.Machine, now time.Duration) {
 			r.noteLosses(m)
 			m.Closed(now, closed)
-			if m.Tick(now); r.config.Archive != nil {
-				m.WatchEarlier(now, r.config.Level())
-			}
+			m.Tick(now)
 			sleep = m.NextWake() - now
 		})
 		if err := r.recordRefill(); err != nil {

@@ -15,7 +15,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
@@ -34,7 +33,6 @@ type cluster struct {
 	blocks   []storetest.Block
 	// later is added to the last closed slot.
 	later atomic.Uint64
-	level level.Level
 	// linkBits is the speed at which each relay can send, and sent the bytes between them.
 	linkBits int64
 	sent     atomic.Int64

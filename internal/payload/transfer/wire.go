@@ -16,7 +16,7 @@ var errMalformed = errors.New("malformed transfer")
 type head struct {
 	Message courier.Message
 	Sizes   []int
-	Owned   []owned `level:"7"`
+	Owned   []owned
 }
 
 // owned gives the owner of the piece at some position.

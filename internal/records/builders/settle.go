@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
@@ -15,9 +14,8 @@ const settleAfter = 64
 var errSettled = errors.New("the liens of that slot have been settled")
 
 // Settle keeps ended liens from piling up. It reports whether some records may have become obsolete since its last call.
-// It makes no mark before level.Mended: v0.6.0 would keep what the rest deleted, and its list would seem to differ.
-func (l *List) Settle(ctx context.Context, oldest auction.Slot, at level.Level) (pruned bool, _ error) {
-	unmarked := l.mark(ctx, oldest-min(oldest, settleAfter), at)
+func (l *List) Settle(ctx context.Context, oldest auction.Slot) (pruned bool, _ error) {
+	unmarked := l.mark(ctx, oldest-min(oldest, settleAfter))
 	var marks [][]byte
 	l.Read(func(book *trust.Book) { marks = encode(book.Marks()) })
 	if digestOf(marks) == l.pruned.Load() {
@@ -36,9 +34,9 @@ func (l *List) Settle(ctx context.Context, oldest auction.Slot, at level.Level) 
 }
 
 // mark reads a quorum first, since a lien that backs a released block may be on no other disks.
-func (l *List) mark(ctx context.Context, before auction.Slot, at level.Level) error {
+func (l *List) mark(ctx context.Context, before auction.Slot) error {
 	var crowded bool
-	if l.Read(func(book *trust.Book) { crowded = book.IsCrowded() }); !crowded || !l.hasCaughtUp() || !l.table.Roster().Votes(l.config.Self) || at < level.Mended {
+	if l.Read(func(book *trust.Book) { crowded = book.IsCrowded() }); !crowded || !l.hasCaughtUp() || !l.table.Roster().Votes(l.config.Self) {
 		return nil
 	}
 	seen, err := l.readQuorum(ctx, commandPatience)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
@@ -28,7 +27,7 @@ func (n *network) age(t *testing.T, slots auction.Slot) {
 
 func (n *network) settleLiens(t *testing.T, oldest auction.Slot) {
 	for _, r := range n.relays {
-		_, err := r.Settle(t.Context(), oldest, level.Mended)
+		_, err := r.Settle(t.Context(), oldest)
 		require.NoError(t, err)
 		time.Sleep(time.Second)
 	}
@@ -71,15 +70,5 @@ func TestNoMarkEndsALienThatItsMakerHadMissed(t *testing.T) {
 			require.True(t, r.AwaitsVerdict(owed))
 			require.Equal(t, 600+3, r.table.Count())
 		}
-	})
-}
-
-func TestNoMarkIsMadeWhileARelayOfTheLastReleaseRuns(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		n := start(t)
-		n.age(t, 1100)
-		_, err := n.relays[0].Settle(t.Context(), 1100, level.First)
-		require.NoError(t, err)
-		require.Equal(t, 1101, n.relays[0].table.Count())
 	})
 }

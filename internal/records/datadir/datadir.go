@@ -13,6 +13,7 @@
 package datadir
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -36,6 +37,9 @@ const (
 	rostersFile = "rosters.json"
 	sealFile    = "voter.json"
 	stampPrefix = "voter.stamp."
+
+	// checkpointMark is missing from the checkpoints of levels 6 and 7, whose layout this release would misread.
+	checkpointMark = "level 8\n"
 
 	otherBids = "bids/ has been emptied or replaced"
 )
@@ -171,12 +175,12 @@ func (d *Dir) Save(records []membership.Record) error {
 
 // Checkpoint replaces the last checkpoint. It touches only memory, so it never waits for the disk.
 func (d *Dir) Checkpoint(checkpoint *message.Checkpoint) {
-	d.memory.setCheckpoint(codec.Marshal(checkpoint))
+	d.memory.setCheckpoint(append([]byte(checkpointMark), codec.Marshal(checkpoint)...))
 }
 
 func decodeCheckpoint(data []byte) *message.Checkpoint {
 	var checkpoint message.Checkpoint
-	if codec.Unmarshal(data, &checkpoint) != nil {
+	if data, ours := bytes.CutPrefix(data, []byte(checkpointMark)); !ours || codec.Unmarshal(data, &checkpoint) != nil {
 		return nil
 	}
 	return &checkpoint

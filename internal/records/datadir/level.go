@@ -29,7 +29,7 @@ func ReadLevel(path string) level.Level {
 
 // raiseLevel leaves the syncing of the name to the next seal.
 func (d *Dir) raiseLevel(to level.Level) error {
-	if to <= max(d.level, level.First) {
+	if to <= max(d.level, level.Unnamed) {
 		return nil
 	}
 	err := d.replace(fmt.Sprint(LevelPrefix, to), nil)

@@ -24,7 +24,7 @@ func (l *Ledger) Infer(bid *auction.Bid) error {
 	return l.record(context.Background(), bid, inferenceMark)
 }
 
-// Contest is Infer for a block that is known at another value, which may have been served. It needs level 7.
+// Contest is Infer for a block that is known at another value, which may have been served.
 func (l *Ledger) Contest(bid *auction.Bid) error {
 	return l.record(context.Background(), bid, contestMark)
 }
@@ -46,7 +46,7 @@ func (l *Ledger) EstimateTrace(bid *auction.Bid, contested bool) error {
 	return l.save(context.Background(), &row)
 }
 
-// Suppose is Deliver for a public block that another relay may have sold. Any other row replaces it. It needs level 7.
+// Suppose is Deliver for a public block that another relay may have sold. Any other row replaces it.
 func (l *Ledger) Suppose(bid *auction.Bid, contested bool) error {
 	if contested {
 		return l.record(context.Background(), bid, supposedContestMark)

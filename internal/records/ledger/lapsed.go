@@ -17,7 +17,7 @@ func (l *Ledger) lapsedBelow() auction.Slot {
 	return auction.Slot(l.config.Store.Bookmark(store.Lapsed))
 }
 
-// lapseAsTenure has no slots or voters, so that v0.6.0 passes over it.
+// lapseAsTenure has no slots or voters, which tells it from a real one.
 func (l *Ledger) lapseAsTenure() []tenure {
 	below := l.lapsedBelow()
 	return []tenure{{First: below, End: below}}

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
@@ -51,8 +50,6 @@ type Config struct {
 	// TraceSlots is how much longer than a bid its row is kept. If it is set, so is KeepFrom: the first slot whose bids are kept once a given one is on sale.
 	TraceSlots auction.Slot
 	KeepFrom   func(newest auction.Slot) auction.Slot
-	// Level, if set, returns the one in force.
-	Level func() level.Level
 	// AwaitLull returns once the network is not at the height of an auction, or ctx ends.
 	AwaitLull func(context.Context)
 	Logger    *slog.Logger

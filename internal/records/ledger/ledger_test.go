@@ -17,7 +17,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
@@ -57,7 +56,6 @@ func (n *network) start(id roster.RelayID, dir string) {
 	l, err := Open(Config{
 		Dir: dir, Self: id, Roster: n.links.Roster, Peers: n.links.Ports[id], Store: storetest.Open(n, store.Options{}),
 		Repaired: func() bool { return !n.refilling[id].Load() }, Refilling: n.refilling[id].Load, Group: new(replicated.Group),
-		Level:  func() level.Level { return level.Mended },
 		Closed: func() auction.Slot { return closedSlot }, AwaitLull: func(context.Context) {}, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(n, err)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -30,7 +29,6 @@ var (
 	errNoTenure   = errors.New("this voter's bids have yet to be repaired")
 	errUnrepaired = errors.New("another voter has yet to say what it has")
 	errSafeAgain  = errors.New("other voters now vouch for the list")
-	errUnmending  = errors.New("a voter on v0.6.0 lacks some, and fetches them only once it is upgraded")
 	errNoRoom     = errors.New("the disk is too full")
 )
 
@@ -71,7 +69,7 @@ func (l *Ledger) watchTraces(ctx context.Context) {
 	var looked auction.Slot
 	for range wait.Every(ctx, closePoll) {
 		if closed := l.config.Closed(); closed != looked || l.Pending() > 0 {
-			if err := l.mend(ctx); (errors.Is(err, errNoRoom) || errors.Is(err, errUnmending)) && closed != looked {
+			if err := l.mend(ctx); errors.Is(err, errNoRoom) && closed != looked {
 				l.config.Logger.Warn("cannot restore old traces", "error", err)
 			}
 			looked = closed
@@ -99,10 +97,6 @@ func (l *Ledger) mend(ctx context.Context) error {
 	}
 	if err == nil {
 		l.mended.Store(&on)
-	} else if errors.Is(err, errUnmending) {
-		l.mended.Store(nil)
-	}
-	if err == nil || errors.Is(err, errUnmending) {
 		l.doubted.Store(false)
 	}
 	return err
@@ -122,10 +116,6 @@ func (l *Ledger) askOthers(ctx context.Context, q Query, own tenures) ([]Row, *c
 
 // findFrail returns the parts of a tenure that this voter should earn, oldest first. With an error there may be more.
 func (l *Ledger) findFrail(ctx context.Context, past tenure, own tenures) (frail []tenure, _ error) {
-	earnable, unmending := past.End, l.unmendingVoters(ctx)
-	if len(unmending) > 0 {
-		past.End = max(past.End, own.Retired)
-	}
 	if past.First >= past.End {
 		return nil, nil
 	}
@@ -135,10 +125,8 @@ func (l *Ledger) findFrail(ctx context.Context, past tenure, own tenures) (frail
 	}
 	for _, part := range heard.split(past) {
 		switch claims := heard.claims(part.First, past.Voters); {
-		case part.First < earnable && !claims(l.config.Self) && heard.isFrail(part.First):
+		case !claims(l.config.Self) && heard.isFrail(part.First):
 			frail = joined(frail, part)
-		case slices.ContainsFunc(unmending, func(id roster.RelayID) bool { return !claims(id) }) && heard.isFrail(part.First):
-			err = errUnmending
 		case errors.Is(heard.without(l.config.Group.Gone()).judge(part.First, heard.rosters()), errIncomplete):
 			err = cmp.Or(err, errUnrepaired)
 		}
@@ -149,20 +137,6 @@ func (l *Ledger) findFrail(ctx context.Context, past tenure, own tenures) (frail
 		}
 	}
 	return frail, err
-}
-
-// unmendingVoters returns those that run v0.6.0, which tells of no lapse.
-func (l *Ledger) unmendingVoters(ctx context.Context) []roster.RelayID {
-	if l.config.Level == nil || l.config.Level() >= level.Mended {
-		return nil
-	}
-	said := map[roster.RelayID]holding{l.config.Self: {Expiry: expiry{Tenures: l.lapseAsTenure()}}}
-	view := l.delivered.View()
-	l.askDeletions(ctx, view.Roster.AllVoters(), view.Serial, said)
-	return slices.DeleteFunc(slices.Collect(maps.Keys(said)), func(id roster.RelayID) bool {
-		_, told := said[id].Expiry.lapsed()
-		return told
-	})
 }
 
 // fetchLists works down from a tenure's last slot, and claims each once it has all of its rows.

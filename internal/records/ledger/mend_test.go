@@ -1,14 +1,11 @@
 package ledger
 
 import (
-	"context"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -86,23 +83,6 @@ func TestAListThatNeedsASilentVoterIsPendingUntilThatIsGone(t *testing.T) {
 	require.Error(t, n.relays[0].mend(t.Context()))
 	n.relays[0].config.Group.Waive([]roster.RelayID{2})
 	require.NoError(t, n.relays[0].mend(t.Context()))
-}
-
-func TestRepairIsPendingWhileAVoterOfV060LacksAFrailList(t *testing.T) {
-	n := newAging(t, 500)
-	n.reach(1051)
-	n.wipeInTurn(0)
-	n.reach(1061)
-	wiped, upgraded := n.relays[0], n.relays[2]
-	upgraded.config.Level = func() level.Level { return level.First }
-	require.NoError(t, upgraded.mend(t.Context()))
-	queryCall.Handle(wiped.config.Peers, func(ctx context.Context, from roster.RelayID, r request) (reply, error) {
-		said, err := wiped.handleQuery(ctx, from, r)
-		said.Holding.Expiry.Tenures = slices.DeleteFunc(said.Holding.Expiry.Tenures, func(t tenure) bool { return len(t.Voters) == 0 })
-		return said, err
-	})
-	require.ErrorIs(t, upgraded.mend(t.Context()), errUnmending)
-	require.Positive(t, upgraded.Pending())
 }
 
 func TestTracesAreStillMendedOnceBidsAreKeptForEver(t *testing.T) {

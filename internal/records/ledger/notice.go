@@ -8,7 +8,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/level"
 )
 
 // It may take seconds to learn at which value a block was signed, and the relay that is finding out may die.
@@ -75,7 +74,7 @@ func (l *Ledger) settle(ctx context.Context, notice Row) error {
 	}
 	best, mark := notice, int64(estimateMark)
 	for _, bid := range bids {
-		if bid.Key == notice.Key && bid.Rank.Value != notice.Rank.Value && l.config.Level != nil && l.config.Level() >= level.Mended {
+		if bid.Key == notice.Key && bid.Rank.Value != notice.Rank.Value {
 			mark = contestMark
 		}
 		if bid.Key == notice.Key && bid.Rank.Beats(&best.Rank) {
