@@ -3,6 +3,7 @@ module github.com/tollgate-relay/tollgate
 go 1.26.8
 
 require (
+	ethereum.github.io/eth-xmss-vrf/go v0.8.0
 	github.com/OffchainLabs/go-bitfield v0.0.0-20251031151322-f427d04d8506
 	github.com/alecthomas/kong v1.17.0
 	github.com/attestantio/go-eth2-client v0.30.1
