@@ -9,33 +9,37 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 )
 
 type commands struct {
-	Relay          relayCmd          `cmd:"" help:"Run a relay."`
-	Status         statusCmd         `cmd:"" help:"Say what works and what is wrong, at one relay or at all."`
-	Slot           slotCmd           `cmd:"" help:"Tell what happened in a slot, as all relays saw it."`
-	Doctor         doctorCmd         `cmd:"" help:"Check a set-up, and name the fix for what is wrong."`
-	Found          foundCmd          `cmd:"" help:"Start a new network, once all of its voters are running."`
-	Recover        recoverCmd        `cmd:"" help:"Let voters with empty or restored disks go on without voters that are gone."`
-	Backup         backupCmd         `cmd:"" help:"Copy the data folder of a relay while it runs."`
-	Keys           keysCmd           `cmd:"" help:"Make a relay's keys, and print their public half."`
-	BuilderKey     builderKeyCmd     `cmd:"" help:"Make the key with which the network bids from Gloas on."`
-	BuilderDeposit builderDepositCmd `cmd:"" help:"Sign the deposit for that key, and print the transaction to send."`
-	ResumeStake    resumeStakeCmd    `cmd:"" help:"Bid from the stake again, after a missed payload."`
-	Roster         rosterCmd         `cmd:"" help:"Assemble or validate a roster."`
-	Builders       buildersCmd       `cmd:"" help:"Show, list, block or reinstate builders across the network."`
-	Terms          termsCmd          `cmd:"" help:"Issue proposers' tokens, or set the list of addresses that they may avoid."`
-	SignTerms      signTermsCmd      `cmd:"" group:"For proposers:" help:"Sign a validator's terms: its trusted builders, simulation and filtering."`
-	Gateway        gatewayCmd        `cmd:"" group:"For builders:" help:"Give an unmodified builder the streaming API, from its own machine."`
-	Load           loadCmd           `cmd:"" group:"For testing:" help:"Play the builders and probes of a scenario against running relays."`
-	Proposer       proposerCmd       `cmd:"" group:"For testing:" help:"Play the proposer of a scenario against running relays."`
-	Devnet         devnetCmd         `cmd:"" set:"scenario=gloas" group:"For testing:" help:"Run a whole network on this machine, under load, and judge it."`
-	Check          checkCmd          `cmd:"" group:"For testing:" help:"Judge a recorded history against the promises, and print its figures."`
-	Chain          chainCmd          `cmd:"" group:"For testing:" help:"Play a scripted chain as one region's beacon node."`
-	Layout         layoutCmd         `cmd:"" group:"For testing:" help:"Write the files for running a scenario on several machines."`
-	Sample         sampleCmd         `cmd:"" group:"For testing:" help:"Record the counters of this machine's relays in a history."`
-	Version        versionCmd        `cmd:"" help:"Print the version."`
+	Relay             relayCmd             `cmd:"" help:"Run a relay."`
+	Status            statusCmd            `cmd:"" help:"Say what works and what is wrong, at one relay or at all."`
+	Slot              slotCmd              `cmd:"" help:"Tell what happened in a slot, as all relays saw it."`
+	Doctor            doctorCmd            `cmd:"" help:"Check a set-up, and name the fix for what is wrong."`
+	Found             foundCmd             `cmd:"" help:"Start a new network, once all of its voters are running."`
+	Recover           recoverCmd           `cmd:"" help:"Let voters with empty or restored disks go on without voters that are gone."`
+	Backup            backupCmd            `cmd:"" help:"Copy the data folder of a relay while it runs."`
+	Keys              keysCmd              `cmd:"" help:"Make a relay's keys, and print their public half."`
+	BuilderKey        builderKeyCmd        `cmd:"" help:"Make the key with which the network bids from Gloas on."`
+	BuilderDeposit    builderDepositCmd    `cmd:"" help:"Sign the deposit for that key, and print the transaction to send."`
+	BuilderPQKey      builderPQKeyCmd      `cmd:"" name:"builder-pq-key" help:"Make the post-quantum key that the builder needs from Izar on."`
+	BuilderPQRegister builderPQRegisterCmd `cmd:"" name:"builder-pq-register" help:"Print the transaction that registers that key."`
+	ResumeStake       resumeStakeCmd       `cmd:"" help:"Bid from the stake again, after a missed payload."`
+	Roster            rosterCmd            `cmd:"" help:"Assemble or validate a roster."`
+	Builders          buildersCmd          `cmd:"" help:"Show, list, block or reinstate builders across the network."`
+	Terms             termsCmd             `cmd:"" help:"Issue proposers' tokens, or set the list of addresses that they may avoid."`
+	SignTerms         signTermsCmd         `cmd:"" group:"For proposers:" help:"Sign a validator's terms: its trusted builders, simulation and filtering."`
+	Gateway           gatewayCmd           `cmd:"" group:"For builders:" help:"Give an unmodified builder the streaming API, from its own machine."`
+	Load              loadCmd              `cmd:"" group:"For testing:" help:"Play the builders and probes of a scenario against running relays."`
+	Proposer          proposerCmd          `cmd:"" group:"For testing:" help:"Play the proposer of a scenario against running relays."`
+	Devnet            devnetCmd            `cmd:"" set:"scenario=gloas" group:"For testing:" help:"Run a whole network on this machine, under load, and judge it."`
+	Check             checkCmd             `cmd:"" group:"For testing:" help:"Judge a recorded history against the promises, and print its figures."`
+	Chain             chainCmd             `cmd:"" group:"For testing:" help:"Play a scripted chain as one region's beacon node."`
+	Layout            layoutCmd            `cmd:"" group:"For testing:" help:"Write the files for running a scenario on several machines."`
+	Sample            sampleCmd            `cmd:"" group:"For testing:" help:"Record the counters of this machine's relays in a history."`
+	Version           versionCmd           `cmd:"" help:"Print the version."`
 }
 
 func main() {
@@ -49,6 +53,7 @@ func main() {
 		kong.Description("An MEV-Boost relay that runs as one network across several regions."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.ShortUsageOnError(),
+		kong.Vars{"pq_contract": eth.PQContract},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	code := 0

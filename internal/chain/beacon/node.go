@@ -91,6 +91,14 @@ func (n *node) open(ctx context.Context, method, path string, header http.Header
 }
 
 func (n *node) send(ctx context.Context, client *http.Client, method, path string, header http.Header, body io.Reader) (io.ReadCloser, error) {
+	response, err := n.respond(ctx, client, method, path, header, body)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+func (n *node) respond(ctx context.Context, client *http.Client, method, path string, header http.Header, body io.Reader) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, n.base+path, body)
 	if err != nil {
 		return nil, err
@@ -103,7 +111,7 @@ func (n *node) send(ctx context.Context, client *http.Client, method, path strin
 		return nil, err
 	}
 	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
+		return response, nil
 	}
 	defer response.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize))

@@ -22,9 +22,11 @@ const (
 // Transaction is one for a wallet to sign and send, in the form of eth_sendTransaction.
 type Transaction struct {
 	ChainID hexutil.Uint64 `json:"chainId"`
-	To      common.Address `json:"to"`
-	Value   *hexutil.Big   `json:"value"`
-	Data    hexutil.Bytes  `json:"data"`
+	// From is set if only one account may send it.
+	From  *common.Address `json:"from,omitempty"`
+	To    common.Address  `json:"to"`
+	Value *hexutil.Big    `json:"value"`
+	Data  hexutil.Bytes   `json:"data"`
 }
 
 // BuilderDeposit returns the call to the contract of EIP-8282 that registers a key as a builder, or adds to its stake.

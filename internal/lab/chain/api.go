@@ -48,6 +48,8 @@ func (s *Server) Handler() http.Handler {
 	mux.HandleFunc("POST /eth/v1/beacon/states/{state}/builders", s.postBuilders)
 	mux.HandleFunc("GET /eth/v1/config/deposit_contract", s.getDepositContract)
 	mux.HandleFunc("POST /deposit", s.postDeposit)
+	mux.HandleFunc("POST /register", s.postPQRegistration)
+	mux.HandleFunc("GET /eth/v2/debug/beacon/states/head", s.getState)
 	mux.HandleFunc("POST /eth/v1/beacon/execution_payload_bids", s.publishBid)
 	mux.HandleFunc("POST /eth/v1/beacon/execution_payload_envelopes", s.publishEnvelope)
 	mux.HandleFunc("GET /eth/v1/beacon/execution_payload_envelopes/{id}", s.getEnvelope)

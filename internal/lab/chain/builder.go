@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
@@ -27,6 +28,7 @@ type builder struct {
 	deposits []deposit
 	// sales has each scripted block's, once it has been asked for.
 	sales map[auction.Hash]func() *sale
+	pqKey atomic.Pointer[pqRegistration]
 }
 
 type deposit struct {

@@ -28,6 +28,8 @@ type Relay struct {
 	KeyFile string `toml:"key_file"`
 	// BuilderKeyFile is a path, for LoadBuilderKey. Without one the relay cannot serve proposers from Gloas on.
 	BuilderKeyFile string `toml:"builder_key_file,omitempty"`
+	// BuilderPQKeyFile is a path, for LoadFinishedPQKey.
+	BuilderPQKeyFile string `toml:"builder_pq_key_file,omitempty"`
 
 	// Listen is the public HTTP address, for builders and proposers.
 	Listen string `toml:"listen"`
@@ -114,6 +116,7 @@ func Load(path string) (*Relay, error) {
 	f.Resolve("roster", &r.Roster)
 	f.Resolve("key_file", &r.KeyFile)
 	f.Resolve("builder_key_file", &r.BuilderKeyFile)
+	f.Resolve("builder_pq_key_file", &r.BuilderPQKeyFile)
 	f.Resolve("archive_key_file", &r.ArchiveKeyFile)
 	if !r.hasBucket() {
 		f.Resolve("archive", &r.Archive)

@@ -16,6 +16,8 @@ type Setup struct {
 	Keys   *Keys
 	// BuilderKey is nil unless the settings name its file.
 	BuilderKey *eth.SecretKey
+	// PQKey is nil likewise.
+	PQKey *PQKey
 	// Shelf is nil unless they name an archive.
 	Shelf archive.Shelf
 	// Self is the relay's own entry in the roster, or in the one before if the roster leaves it out or gives it a key that it does not have yet.
@@ -40,6 +42,11 @@ func LoadSetup(path string) (s *Setup, err error) {
 	}
 	if s.Relay.BuilderKeyFile != "" {
 		if s.BuilderKey, err = LoadBuilderKey(s.Relay.BuilderKeyFile); err != nil {
+			return nil, err
+		}
+	}
+	if s.Relay.BuilderPQKeyFile != "" {
+		if s.PQKey, _, err = LoadFinishedPQKey(s.Relay.BuilderPQKeyFile); err != nil {
 			return nil, err
 		}
 	}
