@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -39,13 +40,37 @@ func TestNoReleasedLevelChanges(t *testing.T) {
 	}
 }
 
-// The machine's memory outlasts a change of release, whatever levels the two have.
-func TestNoStoredLayoutChanges(t *testing.T) {
+// A relay resumes from the checkpoint of the release before, whatever levels the two have.
+func TestStoredLayoutsOnlyGrowAtTheEnd(t *testing.T) {
 	pinned, err := os.ReadFile("testdata/stored.txt")
 	require.NoError(t, err)
 	lines, err := Layouts(level.Newest, nil, internal+"records/datadir")
 	require.NoError(t, err)
-	require.Contains(t, lines, strings.TrimSpace(string(pinned)))
+	present := fieldsOf(strings.Join(lines, "\n"))
+	for _, field := range fieldsOf(string(pinned)) {
+		assert.True(t, slices.Contains(present, field), "a checkpoint's field was moved, retyped or removed: %s", field)
+	}
+}
+
+// fieldsOf names each field of some layouts by its place, name and type, after those of the fields around it.
+func fieldsOf(layouts string) (fields []string) {
+	var around []string
+	for _, match := range regexp.MustCompile(`([^{};\n]*)([{};])`).FindAllStringSubmatch(layouts, -1) {
+		text, mark := strings.TrimSpace(match[1]), match[2]
+		if mark == "{" {
+			around = append(around, text)
+		} else if text != "" {
+			fields = append(fields, strings.Join(around, " / ")+" / "+text)
+		}
+		if mark == "}" {
+			around = around[:len(around)-1]
+		}
+	}
+	return fields
+}
+
+func TestAFieldIsKnownByItsPlace(t *testing.T) {
+	require.Equal(t, []string{"a / 1 B [] / 1 C int", "a / 2 D bool"}, fieldsOf("a {1 B []{1 C int}; 2 D bool}"))
 }
 
 func TestOnlyWhatALaterLevelAddsLeavesALevelAsItWas(t *testing.T) {

@@ -13,7 +13,6 @@
 package datadir
 
 import (
-	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
@@ -37,9 +36,6 @@ const (
 	rostersFile = "rosters.json"
 	sealFile    = "voter.json"
 	stampPrefix = "voter.stamp."
-
-	// checkpointMark is missing from the checkpoints of levels 6 and 7, whose layout this release would misread.
-	checkpointMark = "level 8\n"
 
 	otherBids = "bids/ has been emptied or replaced"
 )
@@ -175,12 +171,12 @@ func (d *Dir) Save(records []membership.Record) error {
 
 // Checkpoint replaces the last checkpoint. It touches only memory, so it never waits for the disk.
 func (d *Dir) Checkpoint(checkpoint *message.Checkpoint) {
-	d.memory.setCheckpoint(append([]byte(checkpointMark), codec.Marshal(checkpoint)...))
+	d.memory.setCheckpoint(codec.Marshal(checkpoint))
 }
 
 func decodeCheckpoint(data []byte) *message.Checkpoint {
 	var checkpoint message.Checkpoint
-	if data, ours := bytes.CutPrefix(data, []byte(checkpointMark)); !ours || codec.Unmarshal(data, &checkpoint) != nil {
+	if codec.Unmarshal(data, &checkpoint) != nil {
 		return nil
 	}
 	return &checkpoint
