@@ -3,7 +3,10 @@ package archive
 import (
 	"context"
 	"encoding/base64"
+	"fmt"
 	"io"
+	"io/fs"
+	"net/http"
 	"net/url"
 	"strings"
 
@@ -60,7 +63,9 @@ func (b *Bucket) Read(ctx context.Context, name string, into []byte, offset int6
 		return err
 	}
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, options)
-	if err != nil {
+	if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound {
+		return fmt.Errorf("%w: %w", fs.ErrNotExist, err)
+	} else if err != nil {
 		return err
 	}
 	defer body.Close()

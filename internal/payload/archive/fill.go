@@ -22,6 +22,8 @@ const (
 	settleSlots = 3
 	idlePause   = 250 * time.Millisecond
 	retryPause  = 2 * time.Second
+	// maxPatience is the longest wait for a second look.
+	maxPatience = time.Minute
 	// callLimit is for a request, besides the time that its bytes take.
 	callLimit = 10 * time.Second
 	// slowest is the rate below which an upload counts as failed, in bytes a second.
@@ -56,6 +58,8 @@ type Filler struct {
 	calls    chan struct{}
 	// recognized is set once this run has checked that the bookmark is this archive's. Only Run uses it.
 	recognized bool
+	// witnessPath is empty until this run has met the witness. Only Run uses it.
+	witnessPath string
 }
 
 // check is a pass that makes sure of the slots before wanted, and has got as far as its cursor.
@@ -110,13 +114,21 @@ func (f *Filler) Run(ctx context.Context) {
 	if f.config.Store.Bookmark(store.WitnessName) == 0 {
 		f.startOver()
 	}
+	// An archive gets a second look, ever later, so one that is slow to show an object is not filled again without end.
+	patience, missedBefore := retryPause, false
 	for pause := time.Duration(0); wait.For(ctx, pause); {
-		switch worked, err := f.step(ctx); {
+		worked, err := f.step(ctx)
+		missed := errors.Is(err, errAnother)
+		switch {
 		case ctx.Err() != nil:
 			return
-		case errors.Is(err, errAnother):
+		case missed && !missedBefore:
+			f.distrust()
+			pause = patience
+		case missed:
 			f.config.Logger.Warn("filling the archive from the start", "because", err)
 			f.startOver()
+			pause, patience = 0, min(2*patience, maxPatience)
 		case err != nil:
 			f.config.Logger.Warn("could not archive a slot; it stays on this disk", "error", err)
 			f.problem.Store(new(err.Error()))
@@ -127,6 +139,7 @@ func (f *Filler) Run(ctx context.Context) {
 				pause = 0
 			}
 		}
+		missedBefore = missed
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -208,4 +209,63 @@ func TestASlotThatWasPassedWhileEmptyIsArchivedOnceRepairFillsIt(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		requireArchived(t, folder, late)
 	})
+}
+
+// lagging shows an object some time after its first upload, in listings and perhaps to readers too.
+type lagging struct {
+	archive.Shelf
+	lag        time.Duration
+	toReaders  bool
+	uploads    *int
+	uploadedAt map[string]time.Time
+}
+
+func (l lagging) Put(ctx context.Context, name string, size int64, content io.Reader, md5 []byte) error {
+	time.Sleep(10 * time.Millisecond)
+	if *l.uploads++; l.uploadedAt[name].IsZero() {
+		l.uploadedAt[name] = time.Now()
+	}
+	return l.Shelf.Put(ctx, name, size, content, md5)
+}
+
+func (l lagging) List(ctx context.Context, folder string) (map[string]int64, error) {
+	sizes, err := l.Shelf.List(ctx, folder)
+	maps.DeleteFunc(sizes, func(name string, _ int64) bool { return time.Since(l.uploadedAt[folder+name]) < l.lag })
+	return sizes, err
+}
+
+func (l lagging) Read(ctx context.Context, name string, into []byte, offset int64) error {
+	if l.toReaders && time.Since(l.uploadedAt[name]) < l.lag {
+		return os.ErrNotExist
+	}
+	return l.Shelf.Read(ctx, name, into, offset)
+}
+
+func TestAnArchiveThatShowsObjectsLateIsFilledOnce(t *testing.T) {
+	for _, c := range []struct {
+		lag        time.Duration
+		toReaders  bool
+		uploadsDue int
+	}{{time.Hour, false, 8}, {1500 * time.Millisecond, true, 8}, {3 * time.Second, true, 9}} {
+		synctest.Test(t, func(t *testing.T) {
+			disk, blocks := diskWithSlots(t, 8)
+			folder := archive.Folder(t.TempDir())
+			shelf := lagging{folder, c.lag, c.toReaders, new(int), map[string]time.Time{}}
+			fillForAMinute(t, disk, shelf)
+			require.Equal(t, c.uploadsDue, *shelf.uploads, "%+v", c)
+			requireArchived(t, folder, blocks...)
+		})
+	}
+}
+
+func TestABucketTellsAMissingObjectFromAFailure(t *testing.T) {
+	for status, missing := range map[int]bool{http.StatusNotFound: true, http.StatusForbidden: false} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }))
+		t.Cleanup(server.Close)
+		bucket, err := archive.NewBucket(server.URL+"/bids", archive.Key{ID: "id", Secret: "secret", Region: "here"})
+		require.NoError(t, err)
+		err = bucket.Read(t.Context(), "volume", make([]byte, 1), 0)
+		require.Error(t, err)
+		require.Equal(t, missing, errors.Is(err, os.ErrNotExist), err)
+	}
 }

@@ -22,7 +22,7 @@ type Shelf interface {
 	Put(ctx context.Context, name string, size int64, content io.Reader, md5 []byte) error
 	// List returns the size of each object in a folder, by its name within that.
 	List(ctx context.Context, folder string) (map[string]int64, error)
-	// Read fills a buffer from an offset, or fails.
+	// Read fills a buffer from an offset, or fails. For an object that is not there it gives fs.ErrNotExist.
 	Read(ctx context.Context, name string, into []byte, offset int64) error
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"io/fs"
 	"math"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -24,6 +25,7 @@ func (f *Filler) witness(slot auction.Slot, name string) {
 	if disk := f.config.Store; uint64(slot) >= disk.Bookmark(store.WitnessSlot) {
 		disk.SetBookmark(store.WitnessSlot, uint64(slot))
 		disk.SetBookmark(store.WitnessName, hashOf(name))
+		f.witnessPath = folderOf(f.config.Network, slot) + name
 	}
 }
 
@@ -42,13 +44,31 @@ func (f *Filler) recognize(ctx context.Context) error {
 			return nil
 		}
 	}
-	return errAnother
+	if f.witnessPath == "" {
+		return errAnother
+	}
+	// Some services list an object well after its upload.
+	path := f.witnessPath
+	_, err = within(ctx, callLimit, f.calls, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, f.config.Shelf.Read(ctx, path, make([]byte, 1), 0)
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return errAnother
+	}
+	return err
+}
+
+// distrust stops retention until the archive has been checked again.
+func (f *Filler) distrust() {
+	f.recognized = false
+	f.own.Rewind(0)
+	f.shown.Rewind(0)
 }
 
 func (f *Filler) startOver() {
 	f.leastLag.Store(math.MaxInt64)
-	f.own.Rewind(0)
-	f.shown.Rewind(0)
+	f.witnessPath = ""
+	f.distrust()
 	for _, bookmark := range []store.Bookmark{store.Archived, store.WitnessName, store.WitnessSlot} {
 		f.config.Store.SetBookmark(bookmark, 0)
 	}
