@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
-	"net/url"
 	"strconv"
 	"time"
 
@@ -39,9 +38,9 @@ func Route(mux *web.Mux, l Ledger, registry Registry) {
 }
 
 func (registry Registry) lookUp(w http.ResponseWriter, r *http.Request) error {
-	validator, err := eth.ParsePublicKey(r.URL.Query().Get("pubkey"))
+	validator, err := validatorAsked(r)
 	if err != nil {
-		return web.Invalid("pubkey", err)
+		return err
 	}
 	entry, err := registry(r.Context(), validator)
 	if err != nil {
@@ -96,7 +95,7 @@ func asReceived(row ledger.Row) receivedRow {
 // listing returns the handler for one of the ledger's lists.
 func listing[T any](l Ledger, kind ledger.Kind, present func(ledger.Row) T) web.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		q, err := parseQuery(kind, r.URL.Query())
+		q, err := parseQuery(kind, r.URL.RawQuery)
 		if err != nil {
 			return err
 		}
@@ -154,8 +153,8 @@ func writeInParts[T any](w http.ResponseWriter, r *http.Request, l Ledger, q led
 	return err
 }
 
-func parseQuery(kind ledger.Kind, values url.Values) (ledger.Query, error) {
-	p := &parameters{values: values}
+func parseQuery(kind ledger.Kind, text string) (ledger.Query, error) {
+	p := readParameters(text)
 	q := ledger.All(kind)
 	slot, cursor, limit := optional(p, "slot", parseNumber), optional(p, "cursor", parseNumber), optional(p, "limit", parseNumber)
 	q.BlockHash, q.BlockNumber = optional(p, "block_hash", eth.ParseHash), optional(p, "block_number", parseNumber)
@@ -163,9 +162,9 @@ func parseQuery(kind ledger.Kind, values url.Values) (ledger.Query, error) {
 	if order := optional(p, "order_by", parseOrder); order != nil {
 		q.Order = *order
 	}
-	switch {
-	case p.err != nil:
-		return q, p.err
+	switch err := p.finish(); {
+	case err != nil:
+		return q, err
 	case slot != nil && cursor != nil:
 		return q, auction.Refuse(auction.Malformed, "cannot specify both slot and cursor")
 	case limit != nil && *limit > uint64(q.Limit):
@@ -182,24 +181,6 @@ func parseQuery(kind ledger.Kind, values url.Values) (ledger.Query, error) {
 	}
 	q.PastFirstSlot = kind == ledger.Received && limit == nil
 	return q, nil
-}
-
-// parameters reads a query string, and remembers the first mistake in it.
-type parameters struct {
-	values url.Values
-	err    error
-}
-
-func optional[T any](p *parameters, name string, parse func(string) (T, error)) *T {
-	text := p.values.Get(name)
-	if text == "" {
-		return nil
-	}
-	value, err := parse(text)
-	if err != nil && p.err == nil {
-		p.err = web.Invalid(name, err)
-	}
-	return &value
 }
 
 func parseNumber(text string) (uint64, error) {

@@ -3,7 +3,6 @@ package dataapi
 import (
 	"context"
 	"encoding/json"
-	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -17,45 +16,45 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/web/webtest"
 )
 
-func parseText(kind ledger.Kind, text string) (ledger.Query, error) {
-	values, _ := url.ParseQuery(text)
-	return parseQuery(kind, values)
-}
-
 func TestDataQueriesAreParsed(t *testing.T) {
-	q, err := parseText(ledger.Delivered, "cursor=9&limit=3&order_by=-value&block_number=7&slot=")
+	q, err := parseQuery(ledger.Delivered, "cursor=9&limit=3&order_by=-value&block_number=7&slot=&id=scanner&_=17")
 	require.NoError(t, err)
 	require.Equal(t, ledger.Query{Kind: ledger.Delivered, Newest: 9, Limit: 3, Order: ledger.HighestFirst, BlockNumber: new(uint64(7))}, q)
 
-	q, err = parseText(ledger.Received, "slot=4")
+	q, err = parseQuery(ledger.Received, "slot=4")
 	require.NoError(t, err)
 	require.Equal(t, ledger.Query{Kind: ledger.Received, Oldest: 4, Newest: 4, Limit: 500, PastFirstSlot: true}, q)
 
-	q, err = parseText(ledger.Received, "slot=4&limit=500")
+	q, err = parseQuery(ledger.Received, "slot=4&limit=500")
 	require.NoError(t, err)
 	require.False(t, q.PastFirstSlot)
 }
 
 func TestBadDataQueriesNameTheMistake(t *testing.T) {
 	for text, want := range map[string]string{
-		"slot=1&cursor=2":   "both slot and cursor",
-		"limit=201":         "maximum limit is 200",
-		"slot=-1":           "invalid slot",
-		"order_by=slot":     "invalid order_by",
-		"block_hash=0x12":   "invalid block_hash",
-		"builder_pubkey=0x": "invalid builder_pubkey",
+		"slot=1&cursor=2":             "both slot and cursor",
+		"limit=201":                   "maximum limit is 200",
+		"proposer_fee_recipient=0x12": `no filter "proposer_fee_recipient"`,
+		"Slot=1":                      `no filter "Slot"`,
+		"slot=&slot=2":                "slot is given 2 times",
+		"slot=1;limit=2":              "semicolon",
+		"slot=%zz":                    "%zz",
+		"slot=-1":                     "invalid slot",
+		"order_by=slot":               "invalid order_by",
+		"block_hash=0x12":             "invalid block_hash",
+		"builder_pubkey=0x":           "invalid builder_pubkey",
 	} {
-		_, err := parseText(ledger.Delivered, text)
+		_, err := parseQuery(ledger.Delivered, text)
 		require.ErrorContains(t, err, want)
 	}
-	_, err := parseText(ledger.Received, "limit=5")
+	_, err := parseQuery(ledger.Received, "limit=5")
 	require.ErrorContains(t, err, "need to query for specific slot")
 }
 
 func FuzzDataQuery(f *testing.F) {
 	f.Add("cursor=9&limit=3&order_by=value&block_hash=0x" + strings.Repeat("ab", 32))
 	f.Fuzz(func(t *testing.T, text string) {
-		if q, err := parseText(ledger.Delivered, text); err == nil {
+		if q, err := parseQuery(ledger.Delivered, text); err == nil {
 			require.True(t, q.Oldest <= q.Newest && q.Limit >= 0 && q.Limit <= ledger.Delivered.MaxRows())
 		}
 	})
@@ -78,5 +77,6 @@ func TestRegistrationLookUp(t *testing.T) {
 
 	require.JSONEq(t, string(entryJSON), string(relay.Get(t, lookUpPath+entry.Validator.String(), nil).Body))
 	relay.Get(t, lookUpPath+stranger.String(), nil).RequireRefusal(t, 400, auction.Unregistered)
+	relay.Get(t, lookUpPath+entry.Validator.String()+"&pubkey="+stranger.String(), nil).RequireRefusal(t, 400, auction.Malformed)
 	relay.Get(t, lookUpPath, nil).RequireRefusal(t, 400, auction.Malformed)
 }
