@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -137,6 +139,18 @@ func termsBindEveryRelay(t *testing.T, n *network) {
 	}
 	require.JSONEq(t, fmt.Sprintf(`["%s"]`, eth.Address{8}), string(n.persist(t, tokyo, builderapi.DisallowPath, jsonType, nil).body))
 	require.Contains(t, string(n.persist(t, tokyo, builderapi.ReadTermsPath+"?pubkey="+a.Proposer.String(), jsonType, nil).body), `"censoring":false`)
+
+	n.persist(t, usWest, builderapi.SignedTermsPath, jsonType, n.signTerms(t, a.ProposerIndex, "--filtering")).require(t, http.StatusOK)
+	run("addresses", eth.Address{7})
+	token = run("issue", a.Proposer)
+	n.persist(t, tokyo, builderapi.SetTermsPath+"/"+a.Proposer.String()+"?filtering=global&token="+token, jsonType, []byte{}).requireRefusal(t, "signed_terms")
+	require.JSONEq(t, fmt.Sprintf(`["%s","%s"]`, eth.Address{7}, eth.Address{8}), string(n.persist(t, tokyo, builderapi.DisallowPath+"?pubkey="+a.Proposer.String(), jsonType, nil).body))
+	for _, relay := range n.Relays() {
+		require.Eventually(t, func() bool {
+			log, _ := os.ReadFile(filepath.Join(n.Dir, relay.Name, "relay.log"))
+			return regexp.MustCompile(`us-east-1.*terms issue.*validators: 1 \[` + a.Proposer.String()[:10]).Match(log)
+		}, 10*time.Second, 100*time.Millisecond, relay.Name)
+	}
 
 	run("revoke", a.Proposer)
 	n.persist(t, tokyo, builderapi.SetTermsPath+"/"+a.Proposer.String()+"?filtering=global&token="+token, jsonType, []byte{}).require(t, http.StatusUnauthorized)

@@ -58,10 +58,10 @@ func (r *Relay) adminHandler() http.Handler {
 		return c.Run(ctx, r.builders, r.setup.Self.Name)
 	})))
 	mux.Handle("POST /terms/token", r.onceStarted(status.ChangeHandler(secret, func(ctx context.Context, c status.TokenCommand) (struct{}, error) {
-		return c.Run(ctx, r.preferences, r.confirmedTime())
+		return c.Run(ctx, r.preferences, r.setup.Self.Name, r.confirmedTime())
 	})))
 	mux.Handle("POST /terms/addresses", r.onceStarted(status.ChangeHandler(secret, func(ctx context.Context, c status.AddressesCommand) (int, error) {
-		return c.Run(ctx, r.preferences, r.confirmedTime())
+		return c.Run(ctx, r.preferences, r.setup.Self.Name, r.confirmedTime())
 	})))
 	mux.Handle("GET /", live.Files())
 	mux.Handle("GET /live", r.onceStarted(func(w http.ResponseWriter, request *http.Request) { r.page.ServeHTTP(w, request) }))

@@ -17,8 +17,10 @@ func (a *auditor) terms() {
 		asked := slices.DeleteFunc(slices.Clone(a.Terms), func(t *history.Terms) bool { return !slices.Contains(t.Auctions, bid.Key) })
 		for _, t := range mayBind(a, asked, func(t *history.Terms) history.Call { return t.Call }, bid.Slot, call.Answered) {
 			for _, l := range mayBind(a, a.AddressLists, func(l *history.AddressList) history.Call { return l.Call }, bid.Slot, call.Answered) {
-				if fits(t, len(t.Trusted) > 0 && !slices.Contains(t.Trusted, bid.Builder), t.Filtered && slices.Contains(l.Builders, bid.Builder)) {
-					return
+				for _, kept := range t.MayKeep(a.AddressLists, a.skew) {
+					if fits(t, len(t.Trusted) > 0 && !slices.Contains(t.Trusted, bid.Builder), t.Filtered && slices.Contains(l.With(kept).Builders, bid.Builder)) {
+						return
+					}
 				}
 			}
 		}

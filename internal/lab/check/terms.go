@@ -36,10 +36,12 @@ func termsKept(x *evidence.Index, c *Check) {
 		explained := false
 		for _, terms := range inForce(x, asked, func(t *history.Terms) *history.Call { return &t.Call }, from, until) {
 			for _, list := range inForce(x, x.AddressLists, func(l *history.AddressList) *history.Call { return &l.Call }, from, until) {
-				if bid := contradiction(x, a, served, terms, list); bid == nil {
-					explained = true
-				} else {
-					against = append(against, terms, list, bid)
+				for _, kept := range terms.MayKeep(x.AddressLists, x.Skew) {
+					if bid := contradiction(x, a, served, terms, list.With(kept)); bid == nil {
+						explained = true
+					} else {
+						against = append(against, terms, list, bid)
+					}
 				}
 			}
 		}

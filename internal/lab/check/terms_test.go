@@ -17,6 +17,7 @@ func TestOneSetOfTermsMustExplainAnAuction(t *testing.T) {
 		return history.Terms{Call: ht.Call("a", at, at+100, outcome), Auctions: []history.Key{ht.Key}, Trusted: []history.PublicKey{{builder}}}
 	}
 	filtering := history.Terms{Call: ht.Call("a", early, early, ok), Auctions: []history.Key{ht.Key}, Filtered: true}
+	signed := history.Terms{Call: ht.Call("a", early+1000, early+1100, ok), Auctions: filtering.Auctions, Filtered: true, Signed: true}
 	listing := func(at int, builder byte) history.AddressList {
 		return history.AddressList{Call: ht.Call("a", at, at+100, ok), Builders: []history.PublicKey{{builder}}}
 	}
@@ -47,6 +48,9 @@ func TestOneSetOfTermsMustExplainAnAuction(t *testing.T) {
 		"served a pledge":              {[]history.Record{wary, pledged, probe("a", -4990, ok, 9)}, 1},
 		"filtered":                     {[]history.Record{filtering, listing(binding, rival), listed}, 0},
 		"not filtered":                 {[]history.Record{filtering, listing(binding, usual)}, 1},
+		"signed for a list":            {[]history.Record{signed, listing(early, rival), listing(binding, 3), listed}, 0},
+		"signed, and hollowed out":     {[]history.Record{signed, listing(early, usual), listing(binding, 3)}, 1},
+		"signed after a list had gone": {[]history.Record{signed, listing(early-1000, rival), listing(early, 3), listed}, 1},
 		"filtered by an old list":      {[]history.Record{filtering, listing(early, rival), listing(binding, 3), listed}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {

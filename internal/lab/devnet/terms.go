@@ -75,7 +75,7 @@ func (d *Devnet) listing(builders []auction.PublicKey, turn int) func(context.Co
 func (d *Devnet) asking(builders []auction.PublicKey, slot auction.Slot, turn int) func(context.Context, *Relay) error {
 	proposer := d.Plan.Slot(slot).Final().Attributes.ProposerIndex
 	terms := eth.Terms{Filtered: turn%4 == 1 || turn%4 == 2, SimulatedOnly: turn%3 == 0 && d.Scenario.Relay.SimulatorDelay.Duration > 0}
-	record := history.Terms{Auctions: d.auctionsOf(proposer), Filtered: terms.Filtered, SimulatedOnly: terms.SimulatedOnly}
+	record := history.Terms{Auctions: d.auctionsOf(proposer), Filtered: terms.Filtered, SimulatedOnly: terms.SimulatedOnly, Signed: true}
 	for i, builder := range builders {
 		if turn%4 < 2 && (i+turn)%3 != 0 {
 			terms.Builders, record.Trusted = append(terms.Builders, builder), append(record.Trusted, history.PublicKey(builder))

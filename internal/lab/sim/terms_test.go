@@ -37,6 +37,9 @@ type termsWorld struct {
 	stormy               bool
 	loss                 float64
 	terms, tokens, lists edits
+	// signatures are those edits of the terms that the validator made itself, and replayable the last that was confirmed.
+	signatures edits
+	replayable eth.SignedTerms
 	// signed has the kind of the terms that were confirmed under each timestamp.
 	signed   map[uint64]int
 	readings map[auction.Slot]reading
@@ -101,6 +104,11 @@ func (w *termsWorld) playSlot(slot auction.Slot) {
 	for range 1 + w.random.IntN(3) {
 		w.planChange(int(slot))
 	}
+	if r, at := pick(w.dice, w.relays...), w.upTo(2*time.Second); w.chance(0.5) { // or tokens would have no say
+		w.after(at, func() { w.setSigned(r, noTerms) })
+	} else {
+		w.after(at, func() { w.replay(r) })
+	}
 	opensIn := pick(w.dice, time.Second, 10*time.Second)
 	since := time.Now().Add(opensIn)
 	for _, r := range w.relays {
@@ -145,11 +153,15 @@ func (w *termsWorld) planChange(slot int) {
 	}
 }
 
-func (w *termsWorld) edit(of *edits, value int, ask func(context.Context) error) (confirmed bool) {
+func (w *termsWorld) edit(of *edits, value int, ask func(context.Context) error, also ...*edits) (confirmed bool) {
 	ctx, cancel := context.WithTimeout(w.t.Context(), 3*time.Second)
 	defer cancel()
 	e := &edit{value: value, began: time.Now()}
-	w.locked(func() { *of = append(*of, e) })
+	w.locked(func() {
+		for _, history := range append(also, of) {
+			*history = append(*history, e)
+		}
+	})
 	confirmed = ask(ctx) == nil
 	w.locked(func() { e.ended, e.confirmed = time.Now(), confirmed })
 	return confirmed
@@ -187,13 +199,21 @@ func (w *termsWorld) setByToken(r *termsRelay, kind, token int, periodic bool) b
 
 func (w *termsWorld) setSigned(r *termsRelay, kind int) {
 	signed := eth.SignedTerms{Validator: choosy.Validator, Timestamp: uint64(time.Now().UnixMilli()), Terms: termsOf(kind)}
-	if !w.edit(&w.terms, kind, func(ctx context.Context) error { return r.SetSignedTerms(ctx, signed, r.now()) }) {
+	if !w.edit(&w.terms, kind, func(ctx context.Context) error { return r.SetSignedTerms(ctx, signed, r.now()) }, &w.signatures) {
 		return
 	}
 	w.locked(func() {
 		if other, found := w.signed[signed.Timestamp]; found && other != kind {
 			w.violate("two terms were confirmed under one timestamp")
 		}
-		w.signed[signed.Timestamp] = kind
+		w.signed[signed.Timestamp], w.replayable = kind, signed
 	})
+}
+
+// replay is kept out of the history too.
+func (w *termsWorld) replay(r *termsRelay) {
+	var signed eth.SignedTerms
+	if w.locked(func() { signed = w.replayable }); signed.Timestamp > 0 {
+		w.edit(new(edits), 0, func(ctx context.Context) error { return r.SetSignedTerms(ctx, signed, r.now()) })
+	}
 }

@@ -17,11 +17,14 @@ type TokenCommand struct {
 	Digest config.Key32 `json:"digest"`
 }
 
-// Run returns once a quorum has stored the change.
-func (c TokenCommand) Run(ctx context.Context, table *preferences.Table, now time.Time) (struct{}, error) {
+// Run returns once a quorum has stored a member's change.
+func (c TokenCommand) Run(ctx context.Context, table *preferences.Table, member string, now time.Time) (struct{}, error) {
 	validators := make([]auction.PublicKey, len(c.Validators))
 	for i, key := range c.Validators {
 		validators[i] = auction.PublicKey(key)
+	}
+	if err := table.Leave(ctx, preferences.TokenTrace(member, now, validators, auction.Hash(c.Digest))); err != nil {
+		return struct{}{}, err
 	}
 	return struct{}{}, table.Grant(ctx, validators, auction.Hash(c.Digest), now)
 }
@@ -30,10 +33,17 @@ func (c TokenCommand) Run(ctx context.Context, table *preferences.Table, now tim
 type AddressesCommand []config.Address
 
 // Run returns how many addresses the list has, once a quorum has stored it.
-func (c AddressesCommand) Run(ctx context.Context, table *preferences.Table, now time.Time) (int, error) {
+func (c AddressesCommand) Run(ctx context.Context, table *preferences.Table, member string, now time.Time) (int, error) {
 	addresses := make([]eth.Address, len(c))
 	for i, address := range c {
 		addresses[i] = eth.Address(address)
+	}
+	before, err := table.Addresses(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if err := table.Leave(ctx, preferences.ListTrace(member, now, before, eth.NewAddressList(addresses))); err != nil {
+		return 0, err
 	}
 	return table.SetAddresses(ctx, addresses, now)
 }

@@ -19,13 +19,14 @@ const addressCost, addressBytes = 500 * time.Nanosecond, 128
 type Terms interface {
 	StandingTerms(context.Context, auction.PublicKey) (_ eth.Terms, timestamp uint64, _ error)
 	Addresses(context.Context) (*eth.AddressList, error)
+	AvoidedBy(context.Context, auction.PublicKey) (*eth.AddressList, error)
 }
 
 // RouteTerms adds the endpoints that show them.
 func RouteTerms(mux *web.Mux, network string, terms Terms) {
 	mux.RoutePublic(builderapi.ReadTermsPath, func(w http.ResponseWriter, r *http.Request) (err error) {
 		standing := eth.SignedTerms{Network: network}
-		if standing.Validator, err = eth.ParsePublicKey(r.URL.Query().Get("pubkey")); err != nil {
+		if standing.Validator, err = validatorAsked(r); err != nil {
 			return err
 		}
 		if standing.Terms, standing.Timestamp, err = terms.StandingTerms(r.Context(), standing.Validator); err != nil {
@@ -34,7 +35,7 @@ func RouteTerms(mux *web.Mux, network string, terms Terms) {
 		return web.WriteJSON(w, standing.Message())
 	})
 	mux.RoutePublic(builderapi.DisallowPath, func(w http.ResponseWriter, r *http.Request) error {
-		list, err := terms.Addresses(r.Context())
+		list, err := addressesAsked(r, terms)
 		if err != nil {
 			return err
 		}
@@ -47,4 +48,16 @@ func RouteTerms(mux *web.Mux, network string, terms Terms) {
 		}
 		return web.WriteJSON(w, addresses)
 	})
+}
+
+// addressesAsked takes other parameters, as builders' URLs for ultra sound may have them.
+func addressesAsked(r *http.Request, terms Terms) (*eth.AddressList, error) {
+	if !r.URL.Query().Has("pubkey") {
+		return terms.Addresses(r.Context())
+	}
+	validator, err := validatorAsked(r)
+	if err != nil {
+		return nil, err
+	}
+	return terms.AvoidedBy(r.Context(), validator)
 }

@@ -1,6 +1,8 @@
 package preferences
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"slices"
@@ -37,16 +39,76 @@ func (t *Table) SetAddresses(ctx context.Context, addresses []eth.Address, now t
 	if len(all) == 0 || len(all) > MaxAddresses {
 		return 0, auction.Refuse(auction.Malformed, "the list has %d addresses, and must have 1 to %d", len(all), MaxAddresses)
 	}
+	digest, err := t.putEdition(ctx, all)
+	if err != nil {
+		return 0, err
+	}
+	current, err := t.lookUp(ctx, currentListKey)
+	if err != nil {
+		return 0, err
+	}
+	inherited := inheritedIn(current)
+	return len(all), t.replace(ctx, [][]byte{currentListKey}, now, append(digest[:], inherited[:]...))
+}
+
+// putEdition has a quorum store an edition, which must come before anything names it.
+func (t *Table) putEdition(ctx context.Context, all []eth.Address) (auction.Hash, error) {
 	var value []byte
 	for _, address := range all {
 		value = append(value, address[:]...)
 	}
 	digest := auction.Hash(sha256.Sum256(value))
-	// A quorum has an edition before anything names it.
-	if err := t.put(ctx, newDated(editionKey(digest), 0, value)); err != nil {
-		return 0, err
+	return digest, t.put(ctx, newDated(editionKey(digest), 0, value))
+}
+
+// inheritedIn names the last edition that a release up to v0.6.1 set, or is zero. Their signed filters name none of their own.
+func inheritedIn(current []byte) (digest auction.Hash) {
+	value := valueOf(current)
+	copy(digest[:], value[max(len(value)-len(digest), 0):])
+	return digest
+}
+
+// avoidedBy returns the addresses that a validator's filter avoids, given a quorum's stampKeys. Those are the newest list and, so
+// that no member can hollow out a signed filter, the one for which it was signed. The digest is zero if the two make a new edition.
+func (t *Table) avoidedBy(ctx context.Context, validator auction.PublicKey, held map[string][]byte) (*eth.AddressList, auction.Hash, error) {
+	// Only a read that begins now is sure to find the list that the terms required.
+	current, err := t.lookUp(ctx, currentListKey)
+	if current == nil {
+		return nil, auction.Hash{}, cmp.Or[error](err, errNoList)
 	}
-	return len(all), t.replace(ctx, [][]byte{currentListKey}, now, digest[:])
+	standing, kept := held[string(datedKey(standingTerms, validator))], auction.Hash{}
+	if _, named := termsIn(standing); len(named) > 0 {
+		copy(kept[:], named)
+	} else if bytes.Equal(valueOf(standing), valueOf(stampOf(validator, held))) {
+		kept = inheritedIn(current)
+	}
+	newest := digestIn(current)
+	list, err := t.edition(ctx, newest)
+	if err != nil || kept == (auction.Hash{}) || kept == newest {
+		return list, newest, err
+	}
+	signedFor, err := t.edition(ctx, kept)
+	if err != nil {
+		return nil, auction.Hash{}, err
+	}
+	return eth.NewAddressList(slices.Concat(list.All, signedFor.All)), auction.Hash{}, nil
+}
+
+// AvoidedBy returns the addresses that a validator's filter avoids, as a quorum has them. It is empty if there is no filter.
+func (t *Table) AvoidedBy(ctx context.Context, validator auction.PublicKey) (*eth.AddressList, error) {
+	held := map[string][]byte{}
+	for _, key := range stampKeys(validator) {
+		record, err := t.lookUp(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		held[string(key)] = record
+	}
+	if terms, _ := eth.DecodeTerms(valueOf(held[string(datedKey(standingTerms, validator))])); !terms.Filtered {
+		return eth.NewAddressList(nil), nil
+	}
+	list, _, err := t.avoidedBy(ctx, validator, held)
+	return list, err
 }
 
 // requireList fails unless every later read by a quorum will find a list.

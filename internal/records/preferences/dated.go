@@ -68,6 +68,9 @@ func successor(key []byte, held map[string][]byte, now time.Time, value []byte) 
 	return newDated(key, max(millis(now), lastDate(key, held)+1), value)
 }
 
+// unsigned ends a reservation that is not a signature's. It beats a signature's of the same date, whose writer then sees it.
+const unsigned = 1
+
 // reserve must succeed before successors are put. Now is zero if peers have not confirmed the clock.
 func (t *Table) reserve(ctx context.Context, successors [][]byte, now time.Time) error {
 	if now.IsZero() && len(successors) > 0 {
@@ -75,7 +78,7 @@ func (t *Table) reserve(ctx context.Context, successors [][]byte, now time.Time)
 	}
 	var reservations [][]byte
 	for _, record := range successors {
-		reservations = append(reservations, reservationOf(record))
+		reservations = append(reservations, append(reservationOf(record), unsigned))
 	}
 	return t.put(ctx, reservations...)
 }
@@ -89,18 +92,23 @@ func later(a, b []byte) []byte {
 
 // replace gives keys a value, once a quorum has stored that.
 func (t *Table) replace(ctx context.Context, keys [][]byte, now time.Time, value []byte) error {
-	held, err := t.Lookup(ctx, withReservations(keys))
+	records, err := t.reserveNext(ctx, keys, now, value)
 	if err != nil {
-		return errNoQuorum
-	}
-	var records [][]byte
-	for _, key := range keys {
-		records = append(records, successor(key, held, now, value))
-	}
-	if err := t.reserve(ctx, records, now); err != nil {
 		return err
 	}
 	return t.put(ctx, records...)
+}
+
+// reserveNext returns the successors of some keys' records, ready to be put.
+func (t *Table) reserveNext(ctx context.Context, keys [][]byte, now time.Time, value []byte) (records [][]byte, _ error) {
+	held, err := t.Lookup(ctx, withReservations(keys))
+	if err != nil {
+		return nil, errNoQuorum
+	}
+	for _, key := range keys {
+		records = append(records, successor(key, held, now, value))
+	}
+	return records, t.reserve(ctx, records, now)
 }
 
 var (

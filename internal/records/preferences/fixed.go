@@ -33,7 +33,7 @@ func (t *Table) Fix(ctx context.Context, slot auction.Slot, proposer auction.Pub
 
 func (t *Table) offerTerms(ctx context.Context, slot auction.Slot, proposer auction.PublicKey) error {
 	key := datedKey(standingTerms, proposer)
-	held, err := t.Lookup(ctx, [][]byte{key, keyFor(fixedTerms, slot)})
+	held, err := t.Lookup(ctx, append(stampKeys(proposer), keyFor(fixedTerms, slot)))
 	if err != nil {
 		return err
 	}
@@ -42,12 +42,14 @@ func (t *Table) offerTerms(ctx context.Context, slot auction.Slot, proposer auct
 	}
 	terms, _ := eth.DecodeTerms(valueOf(held[string(key)]))
 	var digest auction.Hash
-	if terms.Filtered { // only a read that begins now is sure to find the list that such terms required
-		current, err := t.lookUp(ctx, currentListKey)
-		if current == nil {
-			return cmp.Or[error](err, errNoList)
+	if terms.Filtered {
+		var list *eth.AddressList
+		if list, digest, err = t.avoidedBy(ctx, proposer, held); err == nil && digest == (auction.Hash{}) {
+			digest, err = t.putEdition(ctx, list.All)
 		}
-		digest = digestIn(current)
+		if err != nil {
+			return err
+		}
 	}
 	value, err := terms.Encode()
 	if err != nil {

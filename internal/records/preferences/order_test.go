@@ -21,6 +21,9 @@ const link = 10 * time.Millisecond
 func only(builder byte) eth.Terms { return eth.Terms{Builders: []auction.PublicKey{{builder}}} }
 
 func setBy(ctx context.Context, way string, table *Table, terms eth.Terms, now time.Time) error {
+	if way == "withdrawal" {
+		way, terms = "signature", eth.Terms{}
+	}
 	if way == "signature" {
 		return table.SetSignedTerms(ctx, signedAt(millis(now), terms), now)
 	}
@@ -43,7 +46,7 @@ func openSlow(t *testing.T, isCut func(roster.RelayID) bool) []*Table {
 }
 
 func TestAChangeThatFailedUndoesNoLaterOne(t *testing.T) {
-	for _, ways := range [][2]string{{"token", "sidecar"}, {"signature", "token"}, {"token", "signature"}} {
+	for _, ways := range [][2]string{{"token", "sidecar"}, {"signature", "token"}, {"withdrawal", "token"}, {"token", "signature"}} {
 		for cutAfter := link / 2; cutAfter < 16*link; cutAfter += 2 * link {
 			t.Run(fmt.Sprint(ways, cutAfter), func(t *testing.T) {
 				bubble.Test(t, func(t *testing.T) {
@@ -57,6 +60,9 @@ func TestAChangeThatFailedUndoesNoLaterOne(t *testing.T) {
 					err := setBy(t.Context(), ways[1], tables[0], only(1), noon.Add(time.Second))
 					if err != nil && ways[1] == "signature" {
 						requireRefusal(t, err, StaleTerms)
+						return
+					} else if err != nil && ways[0] == "signature" {
+						requireRefusal(t, err, SignedTerms)
 						return
 					}
 					require.NoError(t, err)
@@ -112,7 +118,10 @@ func TestTermsDatedADayAheadGiveWayToANewSignatureButToNoReplay(t *testing.T) {
 		require.NoError(t, setBy(t.Context(), "signature", table, only(2), now))
 		requireStanding(t, tables[5], validator, only(2))
 	}
-	require.NoError(t, setBy(t.Context(), "token", table, only(1), now))
+	later := now.Add(time.Second)
+	require.NoError(t, setBy(t.Context(), "withdrawal", table, eth.Terms{}, later))
+	require.NoError(t, setBy(t.Context(), "token", table, only(1), later))
 	requireRefusal(t, setBy(t.Context(), "signature", table, only(2), now), StaleTerms)
+	requireRefusal(t, setBy(t.Context(), "withdrawal", table, eth.Terms{}, later), StaleTerms)
 	requireStanding(t, tables[5], validator, only(1))
 }

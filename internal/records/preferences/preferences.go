@@ -3,7 +3,7 @@
 // From Gloas on they have preferences and a payment cap. Event streams do not replay, and a cap is told to one relay only.
 // Neither message has a timestamp, and a cap is not even signed. So the first of each stands, and only a chosen value is ever read.
 //
-// In any fork a validator may have standing terms, which it sets by signature or with an operator's token. They
+// In any fork a validator may have standing terms, which it sets by signature or, unless it has signed some, with an operator's token. They
 // bind a slot once they are fixed for it, which is such a choice too.
 package preferences
 
@@ -44,6 +44,7 @@ func Open(now func() auction.Slot, config replicated.Config) (*Table, error) {
 	t := &Table{now: now, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), group: cmp.Or(config.Group, new(replicated.Group)), heard: heard{byKey: map[string][]byte{}}}
 	t.lists = lru.NewCache[auction.Hash, *eth.AddressList](recentLists)
 	config.Group, config.Load, config.Offered = t.group, t.Heed, t.Heed
+	config.Index = t.logTrace
 	var err error
 	t.Table, err = replicated.Open(config)
 	return t, err

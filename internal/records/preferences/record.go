@@ -43,11 +43,12 @@ const (
 
 	// The rest came with format 3. All but the first are dated.
 	fixedTerms    // the digest of an edition or zeros, and the terms
-	standingTerms // a validator's terms
+	standingTerms // a validator's terms and, behind a signed filter, the digest of the edition that it keeps
 	token         // the digest of the token that may set them
-	currentList   // the digest of an edition
+	currentList   // the digest of an edition, and of the one that filters signed up to v0.6.1 keep
 	edition       // addresses in order
 	stamp         // the signed terms that were last begun, under their timestamp
+	trace         // a member's command, as JSON
 
 	// reserved is added to a dated kind, for the record of the latest date that a change may have.
 	reserved kind = 0x40

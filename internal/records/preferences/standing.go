@@ -23,8 +23,24 @@ const stageSize, stagesAtOnce = 512, 16
 // TokenDigest is all that relays keep of a token.
 func TokenDigest(token string) auction.Hash { return sha256.Sum256([]byte(token)) }
 
-// Grant lets one token alone set some validators' terms. The zero digest is no token's.
+// Grant lets one token alone set some validators' terms, unless they are signed. The zero digest is no token's.
 func (t *Table) Grant(ctx context.Context, validators []auction.PublicKey, digest auction.Hash, now time.Time) error {
+	var keys, stamps [][]byte
+	for _, validator := range validators {
+		keys = append(keys, stampKeys(validator)...)
+	}
+	held, err := t.Lookup(ctx, keys)
+	if err != nil {
+		return errNoQuorum
+	}
+	for _, validator := range validators { // the token would hide that v0.6.0 had taken a signature
+		if stamped := stampOf(validator, held); stamped != nil {
+			stamps = append(stamps, stamped)
+		}
+	}
+	if err := t.put(ctx, stamps...); err != nil {
+		return err
+	}
 	return t.replace(ctx, keysOf(token, validators), now, digest[:])
 }
 
@@ -52,7 +68,7 @@ func (r Request) covers() func(record []byte) bool {
 	return func(record []byte) bool { return bytes.Equal(valueOf(record), digest[:]) }
 }
 
-// SetTerms stores on a quorum the terms of the validators for which the token was issued, and refuses if there are others.
+// SetTerms stores on a quorum the terms of the validators for which the token was issued, and refuses if there are others, or any has signed other terms.
 func (t *Table) SetTerms(ctx context.Context, r Request, now time.Time) error {
 	if len(r.Validators) == 0 {
 		return nil
@@ -76,13 +92,13 @@ func (t *Table) SetTerms(ctx context.Context, r Request, now time.Time) error {
 		return err
 	}
 	stages := slices.Collect(slices.Chunk(r.Validators, stageSize))
-	others := make([][]auction.PublicKey, len(stages))
+	others, signers := make([][]auction.PublicKey, len(stages)), make([][]auction.PublicKey, len(stages))
 	var lapsed atomic.Bool
 	saving, ctx := errgroup.WithContext(ctx)
 	saving.SetLimit(stagesAtOnce)
 	for _, n := range rand.Perm(len(stages)) { // so that tries which are cut short add up
 		saving.Go(func() (err error) {
-			others[n], err = t.setStage(ctx, r, stages[n], value, now)
+			others[n], signers[n], err = t.setStage(ctx, r, stages[n], value, now)
 			if errors.Is(err, errLapsed) { // later stages may have new validators
 				lapsed.Store(true)
 				return nil
@@ -96,61 +112,70 @@ func (t *Table) SetTerms(ctx context.Context, r Request, now time.Time) error {
 		return errLapsed
 	} else if all := slices.Concat(others...); len(all) > 0 {
 		return refuse(all)
+	} else if all := slices.Concat(signers...); len(all) > 0 {
+		return auction.Refuse(SignedTerms, "set the terms of %d of %d validators: %s has signed its terms, so only its signature changes them",
+			len(r.Validators)-len(all), len(r.Validators), all[0])
 	}
 	return nil
 }
 
-// setStage returns the validators that the token does not cover.
-func (t *Table) setStage(ctx context.Context, r Request, stage []auction.PublicKey, value []byte, now time.Time) (others []auction.PublicKey, _ error) {
+// setStage returns the validators that the token does not cover, and those that have signed other terms.
+func (t *Table) setStage(ctx context.Context, r Request, stage []auction.PublicKey, value []byte, now time.Time) (others, signers []auction.PublicKey, _ error) {
 	tokens, terms, covers := keysOf(token, stage), keysOf(standingTerms, stage), r.covers()
-	held, err := t.Lookup(ctx, slices.Concat(tokens, withReservations(terms)))
+	stamps := keysOf(stamp, stage)
+	held, err := t.Lookup(ctx, slices.Concat(tokens, stamps, withReservations(terms)))
 	if err != nil {
-		return nil, errNoQuorum
+		return nil, nil, errNoQuorum
 	}
 	var repeats, changes [][]byte
 	for i, key := range terms {
-		switch record := held[string(key)]; {
+		record, signed := held[string(key)], barsTokens(held[string(stamps[i])])
+		switch standing, _ := termsIn(record); {
 		case !covers(held[string(tokens[i])]):
 			others = append(others, stage[i])
-		case r.Periodic && bytes.Equal(valueOf(record), value) && dateOf(record) == lastDate(key, held):
+		case (r.Periodic || signed) && bytes.Equal(standing, value) && dateOf(record) == lastDate(key, held):
 			repeats = append(repeats, record) // only a minority may have it
+		case signed:
+			signers = append(signers, stage[i])
 		default:
 			changes = append(changes, successor(key, held, now, value))
 		}
 	}
 	if err := t.reserve(ctx, changes, now); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	due, err := t.stillDue(ctx, r, changes, held)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if err := t.stampMisdated(ctx, due, now); err != nil {
-		return nil, err
+	if err := t.noteMisdated(ctx, due, now); err != nil {
+		return nil, nil, err
 	}
 	if err = t.put(ctx, append(repeats, due...)...); err == nil && len(due) < len(changes) {
 		err = errLapsed
 	}
-	return others, err
+	return others, signers, err
 }
 
-var errLapsed = auction.Refuse(auction.Unavailable, "not all terms were set, as the request took too long or its token was replaced meanwhile: send it again")
+var errLapsed = auction.Refuse(auction.Unavailable, "not all terms were set, as the request took too long, or its token was replaced or other terms were signed meanwhile: send it again")
 
-// stillDue drops the reserved changes that may be older than a confirmed repeat, which has no date to beat them with.
+// stillDue drops the reserved changes that may be older than a confirmed repeat, which has no date to beat them with, and those that a signature has overtaken.
 // Any request that comes after this check reads the reservations.
 func (t *Table) stillDue(ctx context.Context, r Request, changes [][]byte, before map[string][]byte) (due [][]byte, _ error) {
 	gone := r.SenderGone != nil && r.SenderGone()
-	var tokens [][]byte
+	var tokens, stamps [][]byte
 	for _, change := range changes {
 		tokens = append(tokens, datedKey(token, auction.PublicKey(change[1:])))
+		stamps = append(stamps, datedKey(stamp, auction.PublicKey(change[1:])))
 	}
-	after, err := t.Lookup(ctx, tokens)
+	after, err := t.Lookup(ctx, slices.Concat(tokens, stamps))
 	if err != nil {
 		return nil, errNoQuorum
 	}
 	for i, change := range changes {
 		sameToken := bytes.Equal(valueOf(before[string(tokens[i])]), valueOf(after[string(tokens[i])]))
 		switch key := change[:datedKeySize]; {
+		case barsTokens(after[string(stamps[i])]):
 		case sameToken && !gone:
 			due = append(due, change)
 		case sameToken && lastDate(key, before) == 0: // the request may be of any age, so every other beats it

@@ -97,6 +97,7 @@ func TestASlotKeepsItsTermsAndItsListAtARelayThatHeardOnlyOfLaterOnes(t *testing
 	n, tables := openAll(t)
 	n.SetDown(true, 5)
 	filtered, first, second := signedAt(1, eth.Terms{Filtered: true}), []eth.Address{{1}, {2}}, []eth.Address{{3}}
+	both := append(first[:2:2], second...) // a signed filter keeps its list
 	setList := func(list []eth.Address) error {
 		_, err := tables[0].SetAddresses(t.Context(), list, noon)
 		return err
@@ -117,14 +118,14 @@ func TestASlotKeepsItsTermsAndItsListAtARelayThatHeardOnlyOfLaterOnes(t *testing
 	require.NoError(t, tables[0].SetSignedTerms(t.Context(), filtered, noon))
 	require.Equal(t, first, avoided(tables[4], 5))
 	require.NoError(t, setList(second))
-	require.Equal(t, second, avoided(tables[4], 6))
+	require.Equal(t, both, avoided(tables[4], 6))
 	require.NoError(t, tables[5].SetSignedTerms(t.Context(), signedAt(2, eth.Terms{}), noon))
 
 	n.SetDown(true, 0, 1, 2, 4)
 	_, err := tables[5].Fix(t.Context(), 5, validator)
 	require.Error(t, err, "it cannot know")
 	n.SetDown(false, 0, 1, 2, 4)
-	for slot, want := range map[auction.Slot][]eth.Address{4: nil, 5: first, 6: second, 7: nil} {
+	for slot, want := range map[auction.Slot][]eth.Address{4: nil, 5: first, 6: both, 7: nil} {
 		require.Equal(t, want, avoided(tables[5], slot), "slot %d", slot)
 	}
 }
