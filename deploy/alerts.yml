@@ -54,7 +54,7 @@ groups:
         annotations: { summary: "A link between two regions is dead: see `tollgate status --all`" }
 
       - alert: TollgateRelaysDiffer
-        expr: max(tollgate_problems{check=~"settings_differ|peer_mismatch"}) > 0
+        expr: max(tollgate_problems{check=~"settings_differ|peer_mismatch|edit_ignored|url_not_listed"}) > 0
         for: 15m
         labels: { severity: ticket }
         annotations: { summary: "Relays differ on their release or their settings: see `tollgate status --all`" }
@@ -115,6 +115,12 @@ groups:
         expr: max(tollgate_problems{check="payload_missed"}) > 0
         labels: { severity: page }
         annotations: { summary: "A block went without our payload. Clients may ban the builder, and no stake is bid: see `tollgate status`" }
+
+      - alert: TollgateSettingsUnagreed
+        expr: max(tollgate_problems{check="settings_unagreed"}) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Relays' roster files differ on what decides money, so no stake is bid: see `tollgate status`" }
 
       - alert: TollgateStakeUnusable
         expr: tollgate_problems{check="stake_unusable"} > 0

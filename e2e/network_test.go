@@ -80,6 +80,20 @@ func quietScenario(t testing.TB, overrides ...string) *scenario.Scenario {
 
 func startScenario(t testing.TB, s *scenario.Scenario, simulator string) *network {
 	t.Helper()
+	n := layOut(t, s, simulator)
+	n.start(t)
+	return n
+}
+
+func (n *network) start(t testing.TB) {
+	t.Helper()
+	require.NoError(t, n.Start())
+	n.eth = n.Plan.Network()
+}
+
+// layOut writes a network's files, and starts nothing.
+func layOut(t testing.TB, s *scenario.Scenario, simulator string) *network {
+	t.Helper()
 	if test, ok := t.(*testing.T); ok && s.HasBlobs() {
 		reserve(test, busyCores)
 	} else if ok {
@@ -99,8 +113,7 @@ func startScenario(t testing.TB, s *scenario.Scenario, simulator string) *networ
 		assert.NoError(t, d.Close())
 		showLogsOnFailure(t, d.Dir)
 	})
-	require.NoError(t, d.Start())
-	return &network{Devnet: d, eth: d.Plan.Network()}
+	return &network{Devnet: d}
 }
 
 func showLogsOnFailure(t testing.TB, dir string) {

@@ -153,7 +153,8 @@ func TestAStakeThatBelongsToAnotherAddressIsNeitherBidNorToppedUp(t *testing.T) 
 	n, sh := startStaked(t), newShell(t)
 	ours := config.Address{1}
 	belongs := fmt.Sprintf("the builder's stake belongs to %s, not %s", config.Address(ethtest.CoopOwner), ours)
-	n.rewriteRoster(t, func(r *config.Roster) { r.OnChainBuilder.WithdrawalAddress = &ours })
+	member := &shell{t: t, dir: n.Dir, temp: t.TempDir()}
+	n.approve(member, strings.Replace(member.run("roster next"), config.Address(ethtest.CoopOwner).String(), ours.String(), 1), usEast, usWest, euWest)
 	n.requireLogged(t, usEast, belongs)
 	refusal := n.payWallet(t, usEast, n.nextAuction().Final(), 10*gwei)
 	refusal.requireRefusal(t, stake.Refused)

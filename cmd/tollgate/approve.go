@@ -17,7 +17,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
-	"github.com/tollgate-relay/tollgate/internal/ops/directory"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
@@ -38,8 +37,12 @@ func (f *memberFlags) head(ctx context.Context) (head *membership.File, settings
 	if err := status.Fetch(ctx, settings.AdminListen, "/roster", &link); err != nil {
 		return nil, settings, fmt.Errorf("ask the relay at %s for its roster: %w", settings.AdminListen, err)
 	}
-	if head, err = directory.Read(link.Document); err == nil {
-		head, err = head.Reseated(link.Seating)
+	agreed, err := config.ParseRoster("the roster in force", link.Document)
+	if err == nil && !agreed.CoversPolicy() {
+		err = takeAdopted(ctx, settings.AdminListen, agreed)
+	}
+	if err == nil {
+		head, err = agreed.File().Reseated(link.Seating)
 	}
 	return head, settings, err
 }
@@ -185,6 +188,12 @@ func (c *rosterApproveCmd) Run(ctx context.Context) error {
 	} else if err := file.CanReplace(head); err != nil && file.Fingerprint != head.Listing().Fingerprint && !returns {
 		return fmt.Errorf("%s cannot follow version %d, as %w\nMake it again from what `tollgate roster show` prints", c.Proposal, head.Version, err)
 	}
+	inForce, err := config.ParseRoster("the roster in force", head.Document)
+	if err != nil {
+		return err
+	} else if err := next.CheckJoiners(inForce); err != nil && !returns {
+		return err
+	}
 	text, err := latestEdit(next, c.Proposal, settings.Roster)
 	if err != nil {
 		return err
@@ -194,6 +203,8 @@ func (c *rosterApproveCmd) Run(ctx context.Context) error {
 		fmt.Printf("The file is installed, and the network has already agreed on version %d (%v).\n", now.Version, now.Fingerprint)
 	} else if err == nil {
 		fmt.Printf("This relay approves version %d (%v) until slot %d. Watch `tollgate status`.\n", next.Version, next.Fingerprint(), now.ApprovesUntil)
+		describeChange(os.Stdout, inForce, next)
+		warnOfBuilderKey(os.Stdout, settings, next)
 	}
 	return err
 }
@@ -226,7 +237,7 @@ func (c *rosterWithdrawCmd) Run(ctx context.Context) error {
 		return err
 	}
 	path := settings.Roster
-	if approved, err := config.LoadRoster(path); err == nil && approved.Fingerprint() == head.Listing().Fingerprint {
+	if approved, err := config.LoadRoster(path); err == nil && approved.Fingerprint() == head.Listing().Fingerprint && hasPolicyOf(approved, head) {
 		return errors.New("this relay approves no change that has yet to be agreed: undo an agreed one with another")
 	} else if err == nil {
 		if err := checkOvertaken(head, approved, path); err != nil {

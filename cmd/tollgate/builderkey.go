@@ -25,6 +25,6 @@ func (c *builderKeyCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Printf("[on_chain_builder]\nkey = %q\nurls = [] # every URL that proposers are given\n", key.Public())
+	_, err = fmt.Printf("[on_chain_builder]\nkey = %q\nurls = [] # every URL that proposers are given, unless it is a relay's own `url`\n", key.Public())
 	return err
 }

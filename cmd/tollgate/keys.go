@@ -14,6 +14,7 @@ type keysCmd struct {
 	Name           string `required:"" help:"The relay's name in the roster."`
 	Region         string `required:"" help:"The region that it runs in."`
 	Address        string `required:"" placeholder:"HOST:PORT" help:"The UDP address at which other relays reach it."`
+	URL            string `name:"url" help:"The URL that proposers are given for it. From Gloas on it refuses those that name one which the roster lacks."`
 	Follower       bool   `help:"Take bids and answer, but do not vote or hold payloads."`
 	KeyFile        string `default:"keys.toml" help:"Where to keep the secret keys. If it exists, its keys are used."`
 	SigningKeyFrom string `placeholder:"FILE" help:"Share the signing key in another relay's key file."`
@@ -24,7 +25,7 @@ func (c *keysCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	member := config.Member{Name: c.Name, Region: c.Region, Voter: !c.Follower, Address: c.Address}
+	member := config.Member{Name: c.Name, Region: c.Region, Voter: !c.Follower, Address: c.Address, URL: c.URL}
 	member.PeerKey, member.SigningKey = keys.Public()
 	half, err := member.PublicHalf()
 	if err != nil {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -86,17 +87,23 @@ type rosterEdits struct {
 	Demote  []string `placeholder:"NAME" help:"Make a relay a follower. May be repeated."`
 	Voting  []string `placeholder:"NAME" help:"The relays that vote now, if 'tollgate status' says that seats have moved."`
 	Halves  []string `arg:"" optional:"" help:"Files holding what 'tollgate keys' printed, for relays that join or have new keys."`
+
+	Policy policyFlags `embed:""`
 }
 
 func (e *rosterEdits) print(derive func(*config.Roster, config.Change) (*config.Roster, error)) error {
 	r, err := config.LoadRoster(cmp.Or(e.From, "roster.toml"))
-	if err == nil {
-		r, err = derive(r, config.Change{Halves: e.Halves, Remove: e.Remove, Promote: e.Promote, Demote: e.Demote, Voting: e.Voting})
-	}
 	if err != nil {
 		return err
 	}
-	return printRoster(r)
+	next, err := derive(r, config.Change{Halves: e.Halves, Remove: e.Remove, Promote: e.Promote, Demote: e.Demote, Voting: e.Voting, Amendment: config.Amendment(e.Policy)})
+	if err == nil {
+		err = printRoster(next)
+	}
+	if err == nil {
+		describeChange(os.Stderr, r, next)
+	}
+	return err
 }
 
 type rosterNextCmd struct {
@@ -132,9 +139,11 @@ func (c *rosterRefoundCmd) Run() error {
 
 type rosterValidateCmd struct {
 	Roster string `arg:"" default:"roster.toml" help:"The roster file."`
+	From   string `placeholder:"FILE" help:"The roster that it replaces. The default is that of the relay on this machine."`
+	memberFlags
 }
 
-func (c *rosterValidateCmd) Run() error {
+func (c *rosterValidateCmd) Run(ctx context.Context) error {
 	r, err := config.LoadRoster(c.Roster)
 	if err != nil {
 		return err
@@ -150,5 +159,6 @@ func (c *rosterValidateCmd) Run() error {
 		region := roster.Region(i)
 		fmt.Printf("  %-16s %d voting, %d following\n", name, len(members.Voters(region)), len(members.Followers(region)))
 	}
-	return nil
+	describePolicy(os.Stdout, r)
+	return c.compare(ctx, r)
 }

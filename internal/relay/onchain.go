@@ -9,14 +9,26 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/records/dataapi"
 )
 
 // URLs implements serve.Backend.
-func (r *Relay) URLs() []string {
-	if builder := r.rosterFile.Load().OnChainBuilder; builder != nil {
-		return builder.URLs
-	}
-	return nil
+func (r *Relay) URLs(slot auction.Slot) []string {
+	policy, _ := r.policies.In(slot)
+	return policy.URLs()
+}
+
+func (r *Relay) slotOnSale() auction.Slot { return r.network.SlotAt(r.wallClock()) + 1 }
+
+func (r *Relay) hasBuilderKey() bool {
+	policy, _ := r.policies.In(r.slotOnSale())
+	return policy.CheckBuilderKey(r.setup.BuilderKey) == nil
+}
+
+// gloasWelcome is what the home page tells a proposer that has come to a host.
+func (r *Relay) gloasWelcome(host string) dataapi.Gloas {
+	policy, _ := r.policies.In(r.slotOnSale())
+	return dataapi.Gloas{HasKey: r.hasBuilderKey(), Listed: policy.Lists(host), URLs: policy.URLs()}
 }
 
 func (r *Relay) look(question delivery.Look) {

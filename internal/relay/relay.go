@@ -36,6 +36,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/logging"
 	"github.com/tollgate-relay/tollgate/internal/ops/metrics"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
+	"github.com/tollgate-relay/tollgate/internal/ops/policy"
 	"github.com/tollgate-relay/tollgate/internal/payload/repairer"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/transfer"
@@ -59,8 +60,11 @@ type Relay struct {
 	network *eth.Network
 	// rosterFile is the one last loaded. Its relays are in force only once they are among rosters.
 	rosterFile atomic.Pointer[config.Roster]
-	reloading  sync.Mutex
-	rosters    atomic.Pointer[directory.Directory]
+	// policies has the settings that decide money, which no part may read from rosterFile.
+	policies  policy.Keeper
+	adopter   *policy.Adopter
+	reloading sync.Mutex
+	rosters   atomic.Pointer[directory.Directory]
 	// rosterProblem says why the roster file was not reloaded, if it was not.
 	rosterProblem atomic.Pointer[string]
 	certificate   atomic.Pointer[tls.Certificate]
@@ -126,6 +130,8 @@ func Run(ctx context.Context, setup *config.Setup, version string, log *slog.Log
 	r.expose(nil)
 	r.metrics = metrics.New(r.status)
 	r.rosterFile.Store(setup.Roster)
+	r.policies.Rosters = r.rosters.Load
+	r.policies.SetFile(setup.Roster)
 	r.phase.Store(noBeaconYet)
 	if err := r.loadCertificate(); err != nil {
 		return err
@@ -172,7 +178,7 @@ func (r *Relay) run(ctx context.Context) error {
 func (r *Relay) loops() []func(context.Context) {
 	return []func(context.Context){
 		r.beacon.FollowVotes, r.shareDuties, r.tendDisk, r.repairer.Run, r.monitor.Run, r.watchForHangs, r.linkTimer.Run, r.logRosters, r.awaitVerdict, r.recallSales,
-		r.registry.Run, r.preferences.Run, r.stakeBook.Run, r.builders.Run, r.ledger.Run, r.scrubber.Run, r.storyKeeper.Run, r.gossipBids, r.judgePayments, r.fixTermsAhead,
+		r.registry.Run, r.preferences.Run, r.stakeBook.Run, r.adopter.Run, r.builders.Run, r.ledger.Run, r.scrubber.Run, r.storyKeeper.Run, r.gossipBids, r.judgePayments, r.fixTermsAhead,
 		func(ctx context.Context) { r.driver.run(ctx, r.beacon.CatchUp) },
 		func(ctx context.Context) { r.beacon.Follow(ctx, r.observe) },
 		func(ctx context.Context) {

@@ -36,6 +36,7 @@ func (r *Relay) reloadRoster() {
 		return
 	}
 	r.rosterFile.Store(next)
+	r.policies.SetFile(next)
 	r.rosterProblem.Store(nil)
 	if r.started.Load() {
 		r.installRoster()

@@ -32,7 +32,7 @@ func (r *Relay) openPublic() (closeAll func() error) {
 	dataapi.Route(r.public, r.ledger, r.registry.Lookup)
 	dataapi.RouteTerms(r.public, r.setup.Roster.Name, r.preferences)
 	self := r.setup.Self
-	dataapi.RouteHome(r.public, dataapi.About{Network: r.setup.Roster.Name, Relay: self.Name, Region: self.Region, SigningKey: auction.PublicKey(self.SigningKey)})
+	dataapi.RouteHome(r.public, dataapi.About{Network: r.setup.Roster.Name, Relay: self.Name, Region: self.Region, SigningKey: auction.PublicKey(self.SigningKey), Gloas: r.gloasWelcome})
 	r.ingest = ingest.New(r.public, measured{r}, ingest.Limits{})
 	return func() error { r.proposers.Close(); r.ingest.Close(); return nil }
 }

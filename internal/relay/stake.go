@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
+	"github.com/tollgate-relay/tollgate/internal/ops/policy"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 	"github.com/tollgate-relay/tollgate/internal/records/stakebook"
 )
@@ -18,7 +19,8 @@ func (r *Relay) openTreasury() (err error) {
 	self := r.setup.Self.ID
 	r.stakeBook, err = stakebook.Open(replicated.Config{
 		Dir: filepath.Join(r.setup.Relay.DataDir, "stake"), Self: self, Roster: r.home().Members(), Peers: r.calls, Group: &r.tables, Writable: r.store.Writable, Logger: r.log,
-	})
+	}, r.setup.Roster.Network(), r.policies.SetAdopted)
+	r.adopter = policy.NewAdopter(&r.policies, self, r.calls, r.stakeBook, r.log)
 	r.treasury = &onchain.Treasury{
 		Accounts: onchain.NewAccounts(r.onChain, r.beacon, r.stakeBook, self, r.calls, r.log), Simulated: r.simulator != nil, PaymentCap: r.preferences.PaymentCap,
 	}

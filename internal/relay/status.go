@@ -50,6 +50,7 @@ func (r *Relay) status() status.Status {
 	if s.GloasFrom, s.GloasProblem = r.onChain.Status(r.wallClock()); s.GloasFrom != nil {
 		s.Stake = new(r.treasury.Status())
 	}
+	s.Agreed, s.UnlistedHost = r.policies.Report(s.CurrentSlot+1), r.proposers.UnlistedHost(s.CurrentSlot+1)
 	s.Sessions, s.Peers = r.transport.Connected(), r.rollCall.Peers(r.transport.Mismatches())
 	s.WireVersions = r.transport.Versions()
 	r.driver.inspect(func(l *membership.Epochs, _ node.Time) { s.Level = l.Levels() })

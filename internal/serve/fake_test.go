@@ -55,7 +55,7 @@ func (b *fakeBackend) Proposes(slot auction.Slot, validator auction.PublicKey) b
 	return b.duties[slot] == validator
 }
 
-func (*fakeBackend) URLs() []string { return []string{ethtest.URL} }
+func (*fakeBackend) URLs(auction.Slot) []string { return []string{ethtest.URL} }
 
 func (*fakeBackend) SetPaymentCap(context.Context, auction.Slot, auction.PublicKey, eth.Gwei) (bool, error) {
 	return true, errors.ErrUnsupported // its chain is not in Gloas

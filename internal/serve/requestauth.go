@@ -16,6 +16,9 @@ import (
 // wrongAuth refuses request auth that was made for another builder or slot.
 const wrongAuth auction.Code = "wrong_request_auth"
 
+// unlistedSlots is how long a relay reports that it has refused a proposer for its URL. It is about an hour.
+const unlistedSlots = 300
+
 // recentAuths is how many are remembered.
 const recentAuths = 64
 
@@ -38,6 +41,9 @@ func (a *API) authenticate(w http.ResponseWriter, r *http.Request, proposer auct
 			}
 			return a.checkAddressee(auth)
 		})
+		if err != nil {
+			a.noteUnlisted(body.Context(), body.Client, auth, proposer)
+		}
 	}
 	if err == nil {
 		err = a.checkSigner(body.Context(), body.Client, auth, proposer)
@@ -78,10 +84,11 @@ func (a *API) authenticateHandshake(r *http.Request, request bidRequest) (auth e
 	if auth, err = a.parseAuthFor(request.key.Slot, data, true); err != nil {
 		return auth, err
 	}
+	client := web.ClientOf(r)
 	if err = a.checkAddressee(auth); err != nil {
+		a.noteUnlisted(r.Context(), client, auth, request.proposer)
 		return auth, err
 	}
-	client := web.ClientOf(r)
 	if !a.signs.proposing.Contains(request.proposer) {
 		client.Standing = web.Unlikely
 	}
@@ -92,14 +99,34 @@ func (a *API) authenticateHandshake(r *http.Request, request bidRequest) (auth e
 func (a *API) checkAddressee(auth eth.RequestAuth) error {
 	_, delays := delayIn(auth)
 	switch parameters := auth.Parameters(); {
-	case !slices.ContainsFunc(a.backend.URLs(), auth.Names):
-		return auction.Refuse(wrongAuth, "the request auth is for %.100q, which is none of this network's URLs %q", auth.Data, a.backend.URLs())
+	case !a.isListed(auth, auth.Slot):
+		return auction.Refuse(wrongAuth, "the request auth is for %.100q, which is none of this network's URLs %q", auth.Data, a.backend.URLs(auth.Slot))
 	case strings.Contains(parameters, "delegate="):
 		return auction.Refuse(wrongAuth, "delegated request auth must be HOST?delegate=0xKEY&signature=0xSIGNATURE, in lower-case hex")
 	case parameters != "" && !delays:
 		return auction.Refuse(wrongAuth, "the request auth asks for %.100q, and this network honours no parameters but %s", parameters, delayParameter)
 	}
 	return nil
+}
+
+func (a *API) isListed(auth eth.RequestAuth, slot auction.Slot) bool {
+	return slices.ContainsFunc(a.backend.URLs(slot), auth.Names)
+}
+
+// noteUnlisted takes only the word of an auction's proposer, so that no stranger can raise a warning.
+func (a *API) noteUnlisted(ctx context.Context, client web.Client, auth eth.RequestAuth, proposer auction.PublicKey) {
+	client.Standing = web.Unlikely
+	if auth.Host() != "" && !a.isListed(auth, auth.Slot) && a.signs.proposing.Contains(proposer) && a.checkSigner(ctx, client, auth, proposer) == nil {
+		a.unlisted.Store(&auth)
+	}
+}
+
+// UnlistedHost returns the one that a proposer has lately named, if the network still has no URL with it.
+func (a *API) UnlistedHost(onSale auction.Slot) string {
+	if auth := a.unlisted.Load(); auth != nil && max(auth.Slot, onSale)-min(auth.Slot, onSale) < unlistedSlots && !a.isListed(*auth, onSale) {
+		return auth.Host()
+	}
+	return ""
 }
 
 // signedAuth is auth that has proved to be its proposer's.

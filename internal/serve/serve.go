@@ -5,6 +5,7 @@ package serve
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/lru"
@@ -42,7 +43,7 @@ type Backend interface {
 	Register(context.Context, registry.Batch) error
 
 	// URLs are those by which proposers know the network's relays.
-	URLs() []string
+	URLs(auction.Slot) []string
 	// Proposes reports whether the duties, as last heard, give a slot to a validator.
 	Proposes(auction.Slot, auction.PublicKey) bool
 	// ClosePaymentCap notes that an authenticated validator wants its bid, so that whoever has seen its auth can send no cap. It does not wait.
@@ -70,6 +71,8 @@ type API struct {
 	signed  *lru.Cache[signedAuth, struct{}]
 	parsed  *lru.Cache[authText, eth.RequestAuth]
 	replies payloadReplies
+	// unlisted is the last proposer that named none of the URLs.
+	unlisted atomic.Pointer[eth.RequestAuth]
 
 	streams, keptStreams *web.Limiter
 	lines                lines

@@ -14,7 +14,7 @@ type SignerConfig struct {
 	Network *eth.Network
 	Key     *eth.SecretKey
 	// From Gloas on, a header is signed as the on-chain builder, and depends on its proposer's cap.
-	Builder    func() (eth.OnChainBuilder, error)
+	Builder    func(auction.Slot) (eth.OnChainBuilder, error)
 	PaymentCap func(auction.Slot, auction.PublicKey) (_ eth.Gwei, sent bool)
 }
 
@@ -52,7 +52,7 @@ func (s *Signer) Sign(bid *auction.Bid) (*eth.SignedBuilderBid, error) {
 		if err != nil {
 			return nil, err
 		}
-		if key.builder, err = c.Builder(); err != nil {
+		if key.builder, err = c.Builder(bid.Key.Slot); err != nil {
 			return nil, err
 		}
 		key.paymentCap = eth.NoCap

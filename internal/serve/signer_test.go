@@ -22,7 +22,7 @@ func TestAHeaderIsSignedOnceForWhatItDependsOn(t *testing.T) {
 		builder, paymentCap := ethtest.OnChainBuilder(), eth.Gwei(0)
 		signer := serve.NewSigner(serve.SignerConfig{
 			Network: network, Key: ethtest.Relay(),
-			Builder:    func() (eth.OnChainBuilder, error) { return builder, nil },
+			Builder:    func(auction.Slot) (eth.OnChainBuilder, error) { return builder, nil },
 			PaymentCap: func(auction.Slot, auction.PublicKey) (eth.Gwei, bool) { return paymentCap, true },
 		})
 		sign := func() *eth.SignedBuilderBid {

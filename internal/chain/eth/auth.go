@@ -81,9 +81,14 @@ func (a RequestAuth) SignedBy(network *Network, proposer auction.PublicKey) bool
 // Names reports whether the auth is for the builder at a URL. Older clients sign the URL
 // as they were given it, and not its host, so only hosts are compared.
 func (a RequestAuth) Names(address string) bool {
-	named, _, _ := strings.Cut(a.Data, "?")
-	host := AuthHost(named)
+	host := a.Host()
 	return host != "" && host == AuthHost(address)
+}
+
+// Host returns the one that the auth names, if any.
+func (a RequestAuth) Host() string {
+	named, _, _ := strings.Cut(a.Data, "?")
+	return AuthHost(named)
 }
 
 // Parameters returns what follows the question mark in the auth's data, unless that is a delegation.

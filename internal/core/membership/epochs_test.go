@@ -192,7 +192,7 @@ func TestEditsOfAPlannedFileApplyToTheRosterInForce(t *testing.T) {
 	planned := fileOf(2)
 	planned.NotBefore, planned.CloseAt, planned.ReplaceAfter = 1000, new(-time.Second), time.Hour
 	l := start(t, Config{Installed: planned, Saved: []Record{{Document: []byte{1}}}})
-	assert.Equal(t, planned.CloseAt, l.latest().node.Status(node.Time{}).CloseAt)
+	assert.Nil(t, l.latest().CloseAt, "it decides money, so it waits for the file to take over")
 	assert.Equal(t, time.Hour, l.latest().ReplaceAfter)
 
 	edited := *planned

@@ -26,6 +26,8 @@ type File struct {
 	// FirstLevel is the level at which the network was founded, or zero for level.Unnamed.
 	FirstLevel level.Level
 	Version    uint32
+	// CoversPolicy is set if the fingerprint covers the settings that decide money, as it does in every successor then.
+	CoversPolicy bool
 	// Replaces is zero for a network's first roster, which needs nobody to make way.
 	Replaces roster.Fingerprint
 	// NotBefore is the soonest that the operators want it to take over.
@@ -72,7 +74,7 @@ func (c *File) asEdited(installed *File) *File {
 	case installed.Fingerprint:
 		return installed
 	case installed.Replaces:
-		listing.CloseAt, listing.ReplaceAfter = installed.CloseAt, installed.ReplaceAfter
+		listing.ReplaceAfter = installed.ReplaceAfter
 		return &listing
 	}
 	return c.Listing()
@@ -103,6 +105,9 @@ func (c *File) follows(before *File) bool {
 func (c *File) CanReplace(before *File) error {
 	if !c.follows(before) {
 		return fmt.Errorf("it replaces roster %v, and not %v", c.Replaces, before.Listing().Fingerprint)
+	}
+	if before.CoversPolicy && !c.CoversPolicy {
+		return errors.New("it has no `format`, so its fingerprint leaves out the settings that decide money")
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.Keys)) {
 		if key, listed := before.Keys[id]; listed && key != c.Keys[id] {

@@ -59,6 +59,9 @@ func writeNetwork(root string, s *scenario.Scenario, sites []site, options *Opti
 			r.FirstLevel = min(r.FirstLevel, f.Level)
 		}
 	}
+	if r.FirstLevel < level.Newest { // the release that founds it knows no formats
+		r.Format = 0
+	}
 	if s.Chain.HasGloas() {
 		r.OnChainBuilder = onChainBuilder(s.Chain, options)
 	}

@@ -207,7 +207,7 @@ func (n *fakeNetwork) RegistrationFor(_ auction.Slot, key auction.PublicKey) (et
 	return registration, found
 }
 
-func (*fakeNetwork) URLs() []string { return nil }
+func (*fakeNetwork) URLs(auction.Slot) []string { return nil }
 
 func (*fakeNetwork) SetPaymentCap(context.Context, auction.Slot, auction.PublicKey, eth.Gwei) (bool, error) {
 	return true, errors.ErrUnsupported // its chain is not in Gloas

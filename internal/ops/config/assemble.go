@@ -52,6 +52,7 @@ func (r *Roster) put(m Member) {
 			if m.ID = other.ID; m.Address == other.Address { // `tollgate keys` prints no local address
 				m.LocalAddress = cmp.Or(m.LocalAddress, other.LocalAddress)
 			}
+			m.URL = cmp.Or(m.URL, other.URL)
 			r.Relays[i] = m
 			return
 		}

@@ -19,7 +19,7 @@ const FoundWithin = 10 * time.Minute
 // Found makes a roster the first of a new network, whose voters start on empty disks by themselves until a time.
 func (r *Roster) Found(by time.Time) {
 	r.Identity, r.FoundBy = roster.Fingerprint(rand.Uint64()), new(by.UTC().Truncate(time.Second)) //nolint:gosec // a label, not a secret
-	r.Version, r.Replaces, r.FirstSlot, r.FirstLevel = 1, 0, 0, level.Newest
+	r.Version, r.Replaces, r.FirstSlot, r.FirstLevel, r.Format = 1, 0, 0, level.Newest, PolicyFormat
 }
 
 // SetName founds a new network, unless the roster has that name already. Fingerprints cover a name's

@@ -2,7 +2,6 @@ package config
 
 import (
 	"errors"
-	"fmt"
 	"math/big"
 	"slices"
 	"strings"
@@ -15,10 +14,15 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
 )
 
+var (
+	errNoBuilder    = errors.New("the roster has no [on_chain_builder]")
+	errNoBuilderKey = errors.New("builder_key_file is not set")
+)
+
 // OnChainBuilder is the builder that the whole network acts as from Gloas on.
 type OnChainBuilder struct {
 	Key PublicKey `toml:"key"`
-	// URLs are all those by which proposers know the network's relays.
+	// URLs are those by which proposers know the network's relays, besides each Member's own.
 	URLs []string `toml:"urls"`
 	// Index stands in until the chain can be asked, which is only after the fork's first block.
 	Index *uint64 `toml:"index,omitempty"`
@@ -29,20 +33,6 @@ type OnChainBuilder struct {
 	MaxStakeBid *Ether   `toml:"max_stake_bid_eth,omitempty"`
 	// GossipBids is true unless set. Without it only proposers that list a relay see the stake's bids.
 	GossipBids *bool `toml:"gossip_bids,omitempty"`
-}
-
-// GossipsBids reports whether bids from the stake are offered on the gossip network too.
-func (r *Roster) GossipsBids() bool {
-	b := r.OnChainBuilder
-	return b != nil && b.Wallet != nil && (b.GossipBids == nil || *b.GossipBids)
-}
-
-// Stake returns the wallet and the limit for one bid, or zeros if the network bids no stake.
-func (r *Roster) Stake() (wallet eth.Address, maxBid eth.Gwei) {
-	if b := r.OnChainBuilder; b != nil && b.Wallet != nil {
-		return eth.Address(*b.Wallet), b.MaxStakeBid.Gwei()
-	}
-	return wallet, 0
 }
 
 // Address is an account, written in hex. Mixed case must be its checksum, as wallets write it.
@@ -85,7 +75,7 @@ func (r *Roster) validateOnChainBuilder(f *tomlfile.File) {
 	f.Require(b.Key != PublicKey{}, "on_chain_builder.key", "missing: set it to what `tollgate builder-key` printed")
 	f.Require(!slices.ContainsFunc(r.Relays, func(m Member) bool { return m.SigningKey == b.Key }),
 		"on_chain_builder.key", "is also a relay's signing key: make one of its own with `tollgate builder-key`")
-	f.Require(len(b.URLs) > 0, "on_chain_builder.urls", `missing: list every URL that proposers are given, like ["https://relay.example"]`)
+	f.Require(len(r.Policy().URLs()) > 0, "on_chain_builder.urls", `missing: list every URL that proposers are given, like ["https://relay.example"]`)
 	for _, address := range b.URLs {
 		requireURL(f, "on_chain_builder.urls", address)
 	}
@@ -94,19 +84,6 @@ func (r *Roster) validateOnChainBuilder(f *tomlfile.File) {
 		f.Require(b.MaxStakeBid != nil && b.MaxStakeBid.Gwei() > 0, "on_chain_builder.max_stake_bid_eth", `missing: set the most that one missed payload may cost, like "0.5"`)
 		f.Require(b.WithdrawalAddress != nil, "on_chain_builder.withdrawal_address", "missing: set it to the address that the deposit named")
 	}
-}
-
-// CheckBuilderKey says why a relay that holds key, or nil, cannot act as the roster's on-chain builder.
-func (r *Roster) CheckBuilderKey(key *eth.SecretKey) error {
-	switch {
-	case r.OnChainBuilder == nil:
-		return errors.New("the roster has no [on_chain_builder]")
-	case key == nil:
-		return errors.New("builder_key_file is not set")
-	case PublicKey(key.Public()) != r.OnChainBuilder.Key:
-		return fmt.Errorf("builder_key_file holds the key of %s, which is not the roster's on-chain builder", key.Public())
-	}
-	return nil
 }
 
 type builderKeyFile struct {

@@ -18,6 +18,8 @@ type Roster struct {
 	Name string `toml:"name"`
 	// Identity is random, and does the same for networks of one name. Those of the first releases have none.
 	Identity roster.Fingerprint `toml:"identity,omitempty"`
+	// Format says what the fingerprint covers. Releases up to v0.6.1 wrote none.
+	Format uint8 `toml:"format,omitempty"`
 	// FoundBy is when the voters of a first roster stop taking empty disks for a new network.
 	FoundBy *time.Time `toml:"found_by,omitempty"`
 	// FirstLevel is the level at which the network was founded. v0.6.0 wrote none.
@@ -60,6 +62,8 @@ type Member struct {
 	Address string `toml:"address"`
 	// LocalAddress, if set, is used in its place by the relays of the same region.
 	LocalAddress string `toml:"local_address,omitempty"`
+	// URL, if set, is the one that proposers are given for it.
+	URL string `toml:"url,omitempty"`
 	// PeerKey is the X25519 public key that other relays know it by.
 	PeerKey Key32 `toml:"peer_key"`
 	// SigningKey is the key that proposers check its headers against.
@@ -177,6 +181,9 @@ func (m *Member) validate(f *tomlfile.File, prefix string) {
 	f.Require(ok && host != "", prefix+"address", `%q is not an address: write the "host:port" that other relays reach it at`, m.Address)
 	localHost, ok := hostOf(m.LocalAddress)
 	f.Require(m.LocalAddress == "" || ok && localHost != "", prefix+"local_address", `%q is not an address: write a "host:port"`, m.LocalAddress)
+	if m.URL != "" {
+		requireURL(f, prefix+"url", m.URL)
+	}
 	f.Require(m.PeerKey != Key32{}, prefix+"peer_key", copyIt)
 	f.Require(m.SigningKey != PublicKey{}, prefix+"signing_key", copyIt)
 }

@@ -34,12 +34,13 @@ func (r *Roster) replaceAfter() time.Duration {
 func (r *Roster) validateSuccession(f *tomlfile.File) {
 	f.Require(r.replaceAfter() >= MinReplaceAfter, "replace_after", `must be at least %v: to keep seats as they are, write a long time such as "8760h"`, MinReplaceAfter)
 	r.Version = max(r.Version, 1)
+	f.Require(r.Format == 0 || r.Format == PolicyFormat, "format", "is %d, and this release knows only %d: put it back as it was, or upgrade", r.Format, PolicyFormat)
 	f.Require(r.Version == 1 || r.Replaces != 0, "version", "is %d, but no roster is named as replaced: make this file with `tollgate roster next`", r.Version)
 	f.Require(r.Version > 1 || r.Replaces == 0, "replaces", "needs a version above 1: make this file with `tollgate roster next`")
 	f.Require(r.Version > 1 || r.FirstSlot == 0, "first_slot", "applies only to a roster made with `tollgate roster next`")
 }
 
-// Fingerprint covers what relays must agree on to count quorums alike. It leaves
+// Fingerprint covers what relays must agree on to count quorums alike, and the Policy. It leaves
 // out names, addresses, signing keys and builders, which can be edited in place.
 func (r *Roster) Fingerprint() roster.Fingerprint {
 	hash := sha256.New()
@@ -49,6 +50,9 @@ func (r *Roster) Fingerprint() roster.Fingerprint {
 	}
 	for _, m := range slices.SortedFunc(slices.Values(r.Relays), func(a, b Member) int { return cmp.Compare(a.ID, b.ID) }) {
 		fmt.Fprintf(hash, "%d %d %t %x\n", m.ID, r.RegionOf(m), m.Voter, m.PeerKey[:])
+	}
+	if r.CoversPolicy() {
+		fmt.Fprintf(hash, "format %d %q\n", r.Format, r.Policy().Lines())
 	}
 	return roster.Fingerprint(binary.BigEndian.Uint64(hash.Sum(nil)))
 }
@@ -64,7 +68,7 @@ func (r *Roster) File() *membership.File {
 	}
 	c := &membership.File{
 		Document: document, Fingerprint: r.Fingerprint(), Network: r.Network(), Version: r.Version, Replaces: r.Replaces, NotBefore: r.FirstSlot,
-		FirstLevel: r.FirstLevel, Members: r.members, ReplaceAfter: r.replaceAfter(), Keys: map[roster.RelayID][32]byte{}, Names: map[roster.RelayID]string{},
+		CoversPolicy: r.CoversPolicy(), FirstLevel: r.FirstLevel, Members: r.members, ReplaceAfter: r.replaceAfter(), Keys: map[roster.RelayID][32]byte{}, Names: map[roster.RelayID]string{},
 	}
 	for _, m := range r.Relays {
 		c.Keys[m.ID], c.Names[m.ID] = m.PeerKey, m.Name
@@ -75,12 +79,12 @@ func (r *Roster) File() *membership.File {
 	return c
 }
 
-// TakeEdits copies from a later file all that is no part of a fingerprint, since only that file can be edited while it waits.
+// TakeEdits copies from a later file all that may be edited in place, since only that file can be edited while it waits.
 func (r *Roster) TakeEdits(waiting *Roster) {
-	r.CloseAt, r.ReplaceAfter, r.OnChainBuilder = waiting.CloseAt, waiting.ReplaceAfter, waiting.OnChainBuilder
+	r.ReplaceAfter = waiting.ReplaceAfter
 	for _, edited := range waiting.Relays {
 		if i := slices.IndexFunc(r.Relays, func(m Member) bool { return m.PeerKey == edited.PeerKey }); i >= 0 {
-			edited.ID, edited.Region, edited.Voter = r.Relays[i].ID, r.Relays[i].Region, r.Relays[i].Voter
+			edited.ID, edited.Region, edited.Voter, edited.URL = r.Relays[i].ID, r.Relays[i].Region, r.Relays[i].Voter, r.Relays[i].URL
 			r.Relays[i] = edited
 		}
 	}
@@ -89,6 +93,7 @@ func (r *Roster) TakeEdits(waiting *Roster) {
 // Change is how a roster's successor differs from it. Relays are given by name.
 type Change struct {
 	FirstSlot auction.Slot
+	Amendment Amendment
 	// Halves are files of public halves, for relays that join or have new keys.
 	Halves                  []string
 	Remove, Promote, Demote []string
@@ -104,8 +109,11 @@ func (r *Roster) Next(change Change) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	next.Version, next.Replaces, next.FirstSlot = r.Version+1, r.Fingerprint(), change.FirstSlot
+	next.Version, next.Replaces, next.FirstSlot, next.Format = r.Version+1, r.Fingerprint(), change.FirstSlot, PolicyFormat
 	if err := next.validate(tomlfile.Unwritten("the new roster")); err != nil {
+		return nil, err
+	}
+	if err := next.CheckJoiners(r); err != nil {
 		return nil, err
 	}
 	inForce, err := r.WithVoting(change.Voting)
@@ -122,6 +130,9 @@ func (r *Roster) changed(change Change) (*Roster, error) {
 	next := *r
 	next.Regions, next.Relays, next.FoundBy = slices.Clone(r.Regions), slices.Clone(r.Relays), nil
 	if err := next.apply(change); err != nil {
+		return nil, err
+	}
+	if err := next.amend(change.Amendment, r); err != nil {
 		return nil, err
 	}
 	return &next, next.renumber(r)

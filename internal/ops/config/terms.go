@@ -26,7 +26,7 @@ func NewTerms(file *Roster, closeAt *time.Duration, retention time.Duration) Ter
 	if err != nil || toml.Unmarshal(text, &table) != nil {
 		panic(err) // it holds only plain data
 	}
-	for _, key := range []string{"name", "version", "replaces", "first_slot", "last_id", "regions", "relays"} {
+	for _, key := range []string{"name", "format", "version", "replaces", "first_slot", "last_id", "regions", "relays"} {
 		delete(table, key)
 	}
 	terms := Terms{"retention": "for ever"}

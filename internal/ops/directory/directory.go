@@ -33,6 +33,7 @@ type Directory struct {
 
 type term struct {
 	*config.Roster
+	policy    *config.Policy
 	from      auction.Slot
 	listsSelf bool
 }
@@ -45,7 +46,7 @@ func New(self config.Member, epochs []membership.Epoch, installed *config.Roster
 		d.rosters[epoch.Fingerprint] = file
 		d.addPeers(self, file, epoch)
 		if epoch.From != membership.Undecided {
-			d.terms = append(d.terms, term{file, epoch.From, epoch.Keys[self.ID] == self.PeerKey})
+			d.terms = append(d.terms, term{file, file.Policy(), epoch.From, epoch.Keys[self.ID] == self.PeerKey})
 		}
 	}
 	for _, epoch := range epochs {
@@ -135,6 +136,24 @@ func (d *Directory) serving(slot auction.Slot) (t term, found bool) {
 		}
 	}
 	return t, false
+}
+
+// LastSlot belongs to the newest roster that is agreed.
+const LastSlot = membership.Undecided - 1
+
+// Held is an agreed roster, and the policy that it sets.
+type Held struct {
+	Roster *config.Roster
+	Policy *config.Policy
+}
+
+// PolicyIn returns the roster that serves a slot, or the oldest in hand for the slots before that. The directory may be nil.
+func (d *Directory) PolicyIn(slot auction.Slot) (_ Held, inHand bool) {
+	if d == nil || len(d.terms) == 0 {
+		return Held{}, false
+	}
+	t, _ := d.serving(max(slot, d.terms[0].from))
+	return Held{t.Roster, t.policy}, true
 }
 
 // Excludes reports whether a slot is known to belong to a roster without this relay.

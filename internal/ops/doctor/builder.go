@@ -20,8 +20,8 @@ func (e *exam) checkBuilder(ctx context.Context, network *eth.Network) {
 	if schedule := network.Current(); schedule.UnsupportedName == eth.Izar {
 		e.warn("builder", fmt.Sprintf("at epoch %d %s", schedule.UnsupportedEpoch, onchain.KeyEnding), "see Izar in docs/gloas.md")
 	}
-	if _, maxBid := e.setup.Roster.Stake(); maxBid == 0 {
-		e.warn("stake", onchain.NoStake, "set wallet and max_stake_bid_eth, as docs/gloas.md says")
+	if _, maxBid := e.setup.Roster.Policy().Stake(); maxBid == 0 {
+		e.warn("stake", onchain.NoStake, "have the members approve a wallet and max_stake_bid_eth, as docs/gloas.md says")
 	} else if len(e.setup.Relay.Simulators) == 0 {
 		e.warn("stake", onchain.NoSimulator, "set simulators")
 	}
@@ -43,7 +43,7 @@ func (e *exam) checkBuilder(ctx context.Context, network *eth.Network) {
 	case builder.Status == beacon.Unknown:
 		e.fail("builder", "the chain has no builder with the roster's key", "run `tollgate builder-deposit`, as docs/gloas.md says")
 	case captured != nil:
-		e.fail("builder", captured.Error(), "correct withdrawal_address, or if somebody else deposited first, set up a new key")
+		e.fail("builder", captured.Error(), "have the members approve the right withdrawal_address, or if somebody else deposited first, set up a new key")
 	case builder.Status != beacon.Active:
 		e.fail("builder", finding, "wait two epochs for a pending deposit to be finalized, or after an exit set up a new key")
 	case ours.WithdrawalAddress == nil:

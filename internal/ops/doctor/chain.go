@@ -109,7 +109,7 @@ func awaitAttributes(ctx context.Context, client *beacon.Client) beacon.NodeStat
 
 func (e *exam) checkFork(network *eth.Network) {
 	const setUpGloas = "after the fork, set the network up as an on-chain builder, as docs/gloas.md says: a deposit made before it can be lost"
-	noBuilder := e.setup.Roster.CheckBuilderKey(e.setup.BuilderKey)
+	noBuilder := e.setup.Roster.Policy().CheckBuilderKey(e.setup.BuilderKey)
 	if network.UnsupportedEpoch != 0 {
 		name := strings.TrimSpace("the fork " + network.UnsupportedName)
 		e.warn("fork", fmt.Sprintf("this version cannot serve %s at epoch %d", name, network.UnsupportedEpoch), "upgrade Tollgate before then")

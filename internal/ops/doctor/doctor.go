@@ -24,6 +24,7 @@ func Examine(ctx context.Context, configPath string, out io.Writer) error {
 	}
 	e.pass("files", fmt.Sprintf("the config, roster and keys agree: %s is one of %d relays in %s", e.setup.Self.Name, len(e.setup.Roster.Relays), e.setup.Roster.Name))
 	e.findRunningRelay(ctx)
+	e.checkPolicy()
 	e.checkListeners(ctx)
 	e.checkCertificate()
 	e.checkDisk()
@@ -32,6 +33,7 @@ func Examine(ctx context.Context, configPath string, out io.Writer) error {
 	network := e.checkBeaconNodes(ctx)
 	e.checkFolder(network)
 	e.checkBuilder(ctx, network)
+	e.checkURL()
 	e.checkSimulator(ctx, network)
 	e.checkPeers(ctx, network)
 	return e.verdict()
@@ -56,7 +58,11 @@ func (e *exam) findRunningRelay(ctx context.Context) {
 		e.pass("relay", "it is running and ready")
 	}
 	for _, p := range s.Problems {
-		e.warn("relay", "it is running, but "+p.Detail, p.Fix)
+		if p.Check == status.SettingsUnagreed || p.Check == status.URLNotListed {
+			e.fail("relay", "it is running, but "+p.Detail, p.Fix)
+		} else {
+			e.warn("relay", "it is running, but "+p.Detail, p.Fix)
+		}
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/stake"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 )
 
@@ -29,7 +30,13 @@ const (
 )
 
 // askAccount lets a relay whose beacon nodes lack a block take bids on it all the same.
-const askAccount rpc.Procedure[struct{ Root auction.Hash }, stake.Account] = "stake.account"
+const askAccount rpc.Procedure[subject, stake.Account] = "stake.account"
+
+// subject is the branch that ends in Root, and a builder on it. That is the agreed one, whatever key a relay holds.
+type subject struct {
+	Root    auction.Hash
+	Builder auction.PublicKey
+}
 
 var errUnaudited = auction.Refuse(auction.Unavailable, "this relay has yet to read the stake's debts on this parent")
 
@@ -66,17 +73,24 @@ type Accounts struct {
 type audit struct {
 	key      auction.Key
 	root     auction.Hash
+	builder  auction.PublicKey
 	proposer auction.PublicKey
 	opened   time.Time
 	done     chan struct{}
 	account  *stake.Account
 }
 
+func (au *audit) subject() subject { return subject{au.root, au.builder} }
+
+func (au *audit) isOf(policy *config.Policy) bool {
+	return policy.OnChainBuilder != nil && auction.PublicKey(policy.OnChainBuilder.Key) == au.builder
+}
+
 // NewAccounts also answers peers that ask for one.
 func NewAccounts(id *Identity, chain Chain, books Books, self roster.RelayID, peers rpc.Peers, log *slog.Logger) *Accounts {
 	a := &Accounts{id: id, chain: chain, books: books, self: self, peers: peers, log: log, audits: map[auction.Key]*audit{}, blocks: map[auction.Hash]beacon.BidBlock{}}
-	askAccount.Handle(peers, func(_ context.Context, _ roster.RelayID, asked struct{ Root auction.Hash }) (stake.Account, error) {
-		for _, found := range a.find(func(au *audit) bool { return au.root == asked.Root && au.account != nil }) {
+	askAccount.Handle(peers, func(_ context.Context, _ roster.RelayID, asked subject) (stake.Account, error) {
+		for _, found := range a.find(func(au *audit) bool { return au.subject() == asked && au.account != nil }) {
 			return *found.account, nil
 		}
 		return stake.Account{}, errUnaudited
@@ -87,10 +101,11 @@ func NewAccounts(id *Identity, chain Chain, books Books, self roster.RelayID, pe
 // Open audits an auction's branch in the background. A network that bids no stake is audited too, for its missed payloads.
 func (a *Accounts) Open(opening auction.Opening) {
 	attributes, err := eth.ParseAttributes(opening)
-	if err != nil || a.id.Key == nil || !a.id.Network.InGloas(opening.Key.Slot) {
+	ours := a.id.policy(opening.Key.Slot).OnChainBuilder
+	if err != nil || ours == nil || !a.id.Network.InGloas(opening.Key.Slot) {
 		return
 	}
-	au := &audit{key: opening.Key, root: attributes.ParentRoot, proposer: attributes.Proposer, opened: time.Now(), done: make(chan struct{})}
+	au := &audit{key: opening.Key, root: attributes.ParentRoot, builder: auction.PublicKey(ours.Key), proposer: attributes.Proposer, opened: time.Now(), done: make(chan struct{})}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	maps.DeleteFunc(a.audits, func(key auction.Key, _ *audit) bool { return key.Slot+keptSlots < au.key.Slot })
@@ -101,9 +116,9 @@ func (a *Accounts) Open(opening auction.Opening) {
 func (a *Accounts) run(au *audit) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*a.id.Network.SlotDuration)
 	defer cancel()
-	account, err := a.obtain(ctx, au.root)
+	account, err := a.obtain(ctx, au.subject())
 	for pause := askPeersAfter / 4; err != nil && wait.For(ctx, pause); pause *= 2 {
-		account, err = a.obtain(ctx, au.root)
+		account, err = a.obtain(ctx, au.subject())
 	}
 	if err != nil {
 		close(au.done)
@@ -111,6 +126,9 @@ func (a *Accounts) run(au *audit) {
 		return
 	}
 	a.finish(au, account)
+	if policy, agreed := a.id.Policy(au.key.Slot); !agreed || !au.isOf(policy) {
+		return // another builder's misses and takings must stay out of the book
+	}
 	if err := a.books.Record(ctx, account.Book); err != nil {
 		a.log.Warn("could not store the stake's book, and will try again next slot", "error", err)
 	}
@@ -139,37 +157,37 @@ func (a *Accounts) Follow(served func(auction.Key) bool) {
 }
 
 // obtain asks the relay's own nodes, and then some voters.
-func (a *Accounts) obtain(ctx context.Context, root auction.Hash) (stake.Account, error) {
+func (a *Accounts) obtain(ctx context.Context, of subject) (stake.Account, error) {
 	voters := slices.DeleteFunc(slices.Clone(a.books.Roster().AllVoters()), func(id roster.RelayID) bool { return id == a.self })
 	rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	asked := append([]roster.RelayID{a.self}, voters[:min(len(voters), peersAsked)]...)
 	return hedge.First(ctx, asked, askPeersAfter, func(ctx context.Context, id roster.RelayID) (stake.Account, error) {
 		if id == a.self {
-			return a.read(ctx, root)
+			return a.read(ctx, of)
 		}
 		ctx, cancel := context.WithTimeout(ctx, 4*askPeersAfter)
 		defer cancel()
-		return askAccount.Call(ctx, a.peers, id, struct{ Root auction.Hash }{root})
+		return askAccount.Call(ctx, a.peers, id, of)
 	})
 }
 
 // read gives an empty account if the branch has no builder with the network's key.
-func (a *Accounts) read(ctx context.Context, root auction.Hash) (none stake.Account, err error) {
+func (a *Accounts) read(ctx context.Context, of subject) (none stake.Account, err error) {
 	network := a.id.Network
-	tip, err := a.block(ctx, root)
+	tip, err := a.block(ctx, of.Root)
 	if err != nil || !network.InGloas(tip.Slot) {
 		return none, err
 	}
 	if tip.Slot > network.SlotAt(time.Now())+1 {
 		return none, errors.New("the parent block is from the future")
 	}
-	entry, err := a.chain.BuilderAfter(ctx, tip, a.id.Key.Public())
+	entry, err := a.chain.BuilderAfter(ctx, tip, of.Builder)
 	if err != nil || entry.Status == beacon.Unknown {
 		return none, err
 	}
 	epoch := auction.Slot(network.SlotsPerEpoch)
 	builder := stake.Builder{Index: entry.Index, Balance: entry.Balance, Since: auction.Slot(max(entry.Epoch, network.Current().Start(eth.Gloas))) * epoch}
-	return stake.Audit(a.books.Book(), builder, root, epoch, func(root auction.Hash) (stake.Block, error) {
+	return stake.Audit(a.books.Book(), builder, of.Root, epoch, func(root auction.Hash) (stake.Block, error) {
 		b, err := a.block(ctx, root)
 		return b.Block, err
 	})
@@ -208,7 +226,7 @@ func (a *Accounts) await(key auction.Key, patience time.Duration) *stake.Account
 	a.mu.RLock()
 	au := a.audits[key]
 	a.mu.RUnlock()
-	if au == nil {
+	if au == nil || !au.isOf(a.id.policy(key.Slot)) {
 		return nil
 	}
 	select {

@@ -7,7 +7,7 @@ import (
 
 // BidCaps tells builders what the stake backs, as of the newest auction.
 func (t *Treasury) BidCaps(slot auction.Slot) (eth.BidCaps, error) {
-	builder, err := t.id.Builder()
+	builder, err := t.id.Builder(slot)
 	if err != nil {
 		return eth.BidCaps{}, auction.Refuse(auction.Unavailable, "this relay has no active on-chain builder")
 	}
@@ -26,7 +26,9 @@ func (t *Treasury) BidCaps(slot auction.Slot) (eth.BidCaps, error) {
 // NameWallet has a trustless-full bid pay the wallet, or refuses it if its slot has none.
 func (t *Treasury) NameWallet(trace *eth.SignedTrace) *auction.Refusal {
 	wallet := t.Wallet(trace.Slot)
-	if wallet == (eth.Address{}) {
+	if t.isUnagreed(trace.Slot) {
+		return errUnagreed
+	} else if wallet == (eth.Address{}) {
 		return auction.Refuse(eth.WrongBidType, "bid type not supported: the network bids no stake in slot %d, so it takes no trustless-full bid", trace.Slot)
 	}
 	// A trace that names the wallet itself is the same bid under either type.

@@ -46,11 +46,8 @@ func (c *Crier) Run(ctx context.Context) {
 	var posts sync.WaitGroup
 	defer posts.Wait()
 	for range wait.Every(ctx, cryEvery) {
-		if !id.Roster().GossipsBids() {
-			continue
-		}
 		for _, au := range c.Accounts.find(func(au *audit) bool { return au.account != nil }) {
-			if !turns.InSeason(untilSlot(&au)) || !c.Serves(au.key) || !turns.Has(occasion(&au)) {
+			if !id.policy(au.key.Slot).GossipsBids() || !turns.InSeason(untilSlot(&au)) || !c.Serves(au.key) || !turns.Has(occasion(&au)) {
 				continue
 			}
 			// Only a served bid shows that this relay has the slot's true roster, so the occasion is read again.

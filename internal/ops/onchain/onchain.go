@@ -8,7 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -27,26 +27,55 @@ var errNoIndex = errors.New("no beacon node has given the builder's index yet, a
 type Identity struct {
 	Network *eth.Network
 	// Key is nil if the relay has none.
-	Key    *eth.SecretKey
-	Roster func() *config.Roster
+	Key *eth.SecretKey
+	// Policy returns a slot's settings, which are only this relay's own unless they are agreed.
+	Policy func(auction.Slot) (_ *config.Policy, agreed bool)
 
-	// entry is what the chain last said of the builder.
-	entry atomic.Pointer[beacon.Builder]
+	// entries has what the chain last said of each builder, by key.
+	entries sync.Map
 }
 
-// Builder returns the builder to bid as.
-func (id *Identity) Builder() (eth.OnChainBuilder, error) {
-	roster, builder := id.Roster(), eth.OnChainBuilder{Key: id.Key}
-	if err := roster.CheckBuilderKey(builder.Key); err != nil {
+// watchAhead is how many slots early a relay looks a builder up. No roster takes over at less notice.
+const watchAhead = 3
+
+func (id *Identity) policy(slot auction.Slot) *config.Policy {
+	policy, _ := id.Policy(slot)
+	return policy
+}
+
+// onSale returns the slot whose auction is the latest.
+func (id *Identity) onSale() auction.Slot { return id.Network.SlotAt(time.Now()) + 1 }
+
+func (id *Identity) entry(ours *config.OnChainBuilder) *beacon.Builder {
+	if ours != nil {
+		if entry, known := id.entries.Load(ours.Key); known {
+			return entry.(*beacon.Builder) //nolint:forcetypeassert // only Watch stores
+		}
+	}
+	return nil
+}
+
+// stake returns a slot's wallet and the limit for one bid, or zeros if no stake is bid in it.
+func (id *Identity) stake(slot auction.Slot) (wallet eth.Address, maxBid eth.Gwei) {
+	if policy, agreed := id.Policy(slot); agreed {
+		return policy.Stake()
+	}
+	return wallet, 0
+}
+
+// Builder returns the builder to bid as in a slot.
+func (id *Identity) Builder(slot auction.Slot) (eth.OnChainBuilder, error) {
+	policy, builder := id.policy(slot), eth.OnChainBuilder{Key: id.Key}
+	if err := policy.CheckBuilderKey(builder.Key); err != nil {
 		return builder, err
 	}
-	switch entry := id.entry.Load(); {
+	switch entry := id.entry(policy.OnChainBuilder); {
 	case entry != nil && entry.Status == beacon.Active:
 		builder.Index = entry.Index
 	case entry != nil:
 		return builder, fmt.Errorf("the chain has builder %s as %s, not active", builder.Key.Public(), entry.Status)
-	case roster.OnChainBuilder.Index != nil:
-		builder.Index = *roster.OnChainBuilder.Index
+	case policy.OnChainBuilder.Index != nil:
+		builder.Index = *policy.OnChainBuilder.Index
 	default:
 		return builder, errNoIndex
 	}
@@ -54,9 +83,10 @@ func (id *Identity) Builder() (eth.OnChainBuilder, error) {
 }
 
 // checkOwner fails if the chain gives the builder's stake to another address than the roster does.
-func (id *Identity) checkOwner() error {
-	entry, ours := id.entry.Load(), id.Roster().OnChainBuilder
-	if entry == nil || ours == nil {
+func (id *Identity) checkOwner(slot auction.Slot) error {
+	ours := id.policy(slot).OnChainBuilder
+	entry := id.entry(ours)
+	if entry == nil {
 		return nil
 	}
 	return CheckOwner(*entry, ours.WithdrawalAddress)
@@ -64,14 +94,20 @@ func (id *Identity) checkOwner() error {
 
 // Watch keeps asking the chain, since a builder can exit and its index go to another.
 func (id *Identity) Watch(ctx context.Context, lookUp func(context.Context, auction.PublicKey) (beacon.Builder, error), log *slog.Logger) {
-	for ok := id.Key != nil; ok; ok = wait.For(ctx, id.Network.SlotDuration/4) {
-		if !id.Network.InGloas(id.Network.SlotAt(time.Now())) {
-			continue
-		}
-		if entry, err := lookUp(ctx, id.Key.Public()); err == nil {
-			id.entry.Store(&entry)
-		} else {
-			log.Debug("cannot look up the on-chain builder", "error", err)
+	for ok := true; ok; ok = wait.For(ctx, id.Network.SlotDuration/4) {
+		now := id.Network.SlotAt(time.Now())
+		var last config.PublicKey
+		for _, slot := range []auction.Slot{now, now + watchAhead} {
+			ours := id.policy(slot).OnChainBuilder
+			if !id.Network.InGloas(now) || ours == nil || ours.Key == last {
+				continue
+			}
+			last = ours.Key
+			if entry, err := lookUp(ctx, auction.PublicKey(ours.Key)); err == nil {
+				id.entries.Store(ours.Key, &entry)
+			} else {
+				log.Debug("cannot look up the on-chain builder", "error", err)
+			}
 		}
 	}
 }
@@ -81,7 +117,7 @@ func (id *Identity) WhyNotServe(slot auction.Slot) error {
 	if fork, err := id.Network.ForkAt(slot); err != nil || fork < eth.Gloas {
 		return err
 	}
-	if _, err := id.Builder(); err != nil {
+	if _, err := id.Builder(slot); err != nil {
 		return auction.Refuse(auction.Unavailable, "this relay cannot bid in Gloas: %v", err)
 	}
 	return nil
@@ -95,7 +131,7 @@ func (id *Identity) Status(now time.Time) (from *auction.Slot, problem string) {
 	}
 	from = new(auction.Slot(epoch * id.Network.SlotsPerEpoch))
 	// A builder that has yet to deposit has no index to set.
-	if _, err := id.Builder(); err != nil && (id.Network.SlotAt(now) >= *from || !errors.Is(err, errNoIndex)) {
+	if _, err := id.Builder(id.Network.SlotAt(now)); err != nil && (id.Network.SlotAt(now) >= *from || !errors.Is(err, errNoIndex)) {
 		problem = err.Error()
 	}
 	return from, problem
@@ -103,7 +139,7 @@ func (id *Identity) Status(now time.Time) (from *auction.Slot, problem string) {
 
 // CheckOwnBid makes sure that the relay may, and can, sign the envelope for a Gloas block.
 func (id *Identity) CheckOwnBid(block *eth.SignedBlock) error {
-	if err := id.Roster().CheckBuilderKey(id.Key); err != nil {
+	if err := id.policy(block.Slot).CheckBuilderKey(id.Key); err != nil {
 		return auction.Refuse(auction.Unavailable, "this relay cannot sign envelopes: %v", err)
 	}
 	return block.VerifyBid(id.Network, id.Key.Public())

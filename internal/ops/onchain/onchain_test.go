@@ -19,8 +19,8 @@ import (
 
 func identity(fork eth.Fork, index *uint64) *onchain.Identity {
 	key := ethtest.OnChainBuilder().Key
-	roster := &config.Roster{OnChainBuilder: &config.OnChainBuilder{Key: config.PublicKey(key.Public()), Index: index}}
-	return &onchain.Identity{Network: ethtest.Network(fork, time.Now(), 12*time.Second), Key: key, Roster: func() *config.Roster { return roster }}
+	policy := &config.Policy{OnChainBuilder: &config.OnChainBuilder{Key: config.PublicKey(key.Public()), Index: index}}
+	return &onchain.Identity{Network: ethtest.Network(fork, time.Now(), 12*time.Second), Key: key, Policy: func(auction.Slot) (*config.Policy, bool) { return policy, true }}
 }
 
 func TestOnlyGloasNeedsTheKeyAndAnIndex(t *testing.T) {
@@ -40,7 +40,7 @@ func TestTheChainOutranksTheRoster(t *testing.T) {
 
 		answers <- beacon.Builder{Index: 8, Status: "active"}
 		synctest.Wait()
-		builder, err := id.Builder()
+		builder, err := id.Builder(1)
 		require.NoError(t, err)
 		require.EqualValues(t, 8, builder.Index)
 

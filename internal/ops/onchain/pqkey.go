@@ -38,14 +38,14 @@ type PQCheck struct {
 	Chain *beacon.Client
 	// Key is nil if the relay has none.
 	Key    *config.PQKey
-	Roster func() *config.Roster
+	Policy func() *config.Policy
 
 	last atomic.Pointer[PQStanding]
 }
 
 // Look reads the chain. It returns nil if there is no builder, or no reason yet to think of its key.
 func (c *PQCheck) Look(ctx context.Context) *PQStanding {
-	network, ours := c.Chain.Network(), c.Roster().OnChainBuilder
+	network, ours := c.Chain.Network(), c.Policy().OnChainBuilder
 	now := network.SlotAt(time.Now())
 	fork, unsupported := network.ForkAt(now)
 	izarAhead := network.Current().UnsupportedName == eth.Izar

@@ -23,7 +23,12 @@ const bookAge = time.Second
 // What status and doctor say of a network, or a relay, that bids no stake.
 const (
 	NoStake     = "the network bids no stake, so in Gloas proposers on default settings will take none of its bids"
-	NoSimulator = "this relay has no simulator, so it refuses the blocks that would be bid from the stake"
+	NoSimulator = "this relay has no simulator, so it takes no bid in a network that bids stake"
+)
+
+var (
+	errUnagreed = auction.Refuse(auction.Unavailable, "the relays have yet to agree on the network's settings, so they take only a block that pays its proposer within the proposer's cap")
+	errOutdated = auction.Refuse(auction.Unavailable, "the network's wallet for this slot has changed: read the duties again")
 )
 
 // Treasury says which bids the stake may back, and which may compete with those. It is safe for concurrent use.
@@ -41,9 +46,14 @@ type Treasury struct {
 // Wallet returns the address that a slot's blocks may pay in place of their proposer, or zero.
 func (t *Treasury) Wallet(slot auction.Slot) (wallet eth.Address) {
 	if t.id.Network.InGloas(slot) {
-		wallet, _ = t.id.Roster().Stake()
+		wallet, _ = t.id.stake(slot)
 	}
 	return wallet
+}
+
+func (t *Treasury) isUnagreed(slot auction.Slot) bool {
+	_, agreed := t.id.Policy(slot)
+	return !agreed && t.id.Network.InGloas(slot)
 }
 
 // counted is the most that a proposer counts of a block's own payment. The builder specs take no cap to mean zero.
@@ -56,18 +66,23 @@ func (t *Treasury) counted(slot auction.Slot, proposer auction.PublicKey) eth.Gw
 
 // Screen refuses what it can from a trace alone, and never waits. Such a bid must not queue, since nothing would outbid it.
 func (t *Treasury) Screen(trace *eth.SignedTrace) *auction.Refusal {
-	wallet := t.Wallet(trace.Slot)
-	if wallet == (eth.Address{}) {
+	policy, agreed := t.id.Policy(trace.Slot)
+	wallet, _ := policy.Stake()
+	if !t.id.Network.InGloas(trace.Slot) || agreed && wallet == (eth.Address{}) {
 		return nil
 	}
-	if !trace.Pays(wallet) {
-		if counted := t.counted(trace.Slot, trace.Proposer); counted == 0 || eth.InGwei(trace.Value) > counted {
-			return auction.Refuse(NotCounted, "this proposer counts at most %d gwei of a block's own payment: pay %s instead, as the duties say, and send the bid with X-Bid-Type: trustless-full", counted, wallet)
-		}
-		return nil
-	}
-	if !t.Simulated {
+	counted := t.counted(trace.Slot, trace.Proposer)
+	isCounted := counted > 0 && eth.InGwei(trace.Value) <= counted
+	switch {
+	case !agreed && (trace.Pays(wallet) || !isCounted): // other relays may know of a wallet already
+		return errUnagreed
+	case wallet != (eth.Address{}) && !t.Simulated: // whoever an invalid block pays, its missed payload stops the stake
 		return auction.Refuse(stake.Refused, NoSimulator)
+	case trace.Pays(wallet):
+	case isCounted:
+		return nil
+	default:
+		return auction.Refuse(NotCounted, "this proposer counts at most %d gwei of a block's own payment: pay %s instead, as the duties say, and send the bid with X-Bid-Type: trustless-full", counted, wallet)
 	}
 	refusal := t.check(trace, nil)
 	for _, au := range t.find(func(au *audit) bool { return au.key.Bare() == trace.Key() }) {
@@ -80,7 +95,9 @@ func (t *Treasury) Screen(trace *eth.SignedTrace) *auction.Refusal {
 
 // Admit is the check that bounds the loss. Every bid passes it, on its own auction's branch, before it is called valid.
 func (t *Treasury) Admit(trace *eth.SignedTrace, attributes *eth.Attributes, registration eth.Registration) error {
-	if !trace.Pays(registration.Wallet) {
+	if registration.Wallet != t.Wallet(trace.Slot) { // the block is judged by the registration's
+		return errOutdated
+	} else if !trace.Pays(registration.Wallet) {
 		return asError(t.Screen(trace))
 	}
 	account := t.await(attributes.Opening().Key, auditPatience)
@@ -119,11 +136,11 @@ func (t *Treasury) WhyNotSign(key auction.Key, header *eth.SignedBuilderBid) err
 
 // check says why the stake may not back a bid. With no account, it leaves out what only the branch can tell.
 func (t *Treasury) check(trace *eth.SignedTrace, account *stake.Account) *auction.Refusal {
-	wallet, maxBid := t.id.Roster().Stake()
+	wallet, maxBid := t.id.stake(trace.Slot)
 	book, value := t.books.Book(), eth.InGwei(trace.Value)
-	switch notOurs := t.id.checkOwner(); {
+	switch notOurs := t.id.checkOwner(trace.Slot); {
 	case !trace.Pays(wallet):
-		return auction.Refuse(stake.Refused, "the block pays %s, which is not the wallet in this relay's roster", trace.Payee())
+		return auction.Refuse(stake.Refused, "the block pays %s, which is not the wallet that the members have agreed", trace.Payee())
 	case notOurs != nil:
 		return auction.Refuse(stake.Refused, "%v", notOurs)
 	case account != nil:
@@ -147,7 +164,7 @@ func (t *Treasury) Terms(slot auction.Slot, proposer auction.PublicKey) *eth.Pay
 		return nil
 	}
 	terms := &eth.PaymentTerms{MaxExecutionPayment: t.counted(slot, proposer)}
-	if s := t.Status(); s.MaxBid > 0 {
+	if s := t.statusIn(slot); s.MaxBid > 0 {
 		terms.Wallet = t.Wallet(slot).String()
 		if s.Stopped == "" && s.Problem == "" {
 			terms.MaxStakeBid = min(s.MaxBid, s.Free)
@@ -159,7 +176,9 @@ func (t *Treasury) Terms(slot auction.Slot, proposer auction.PublicKey) *eth.Pay
 // Resume accepts the missed payloads that this relay knows of, for every relay.
 func (t *Treasury) Resume(ctx context.Context) (Stake, error) {
 	account := t.newest()
-	if account == nil {
+	if t.isUnagreed(t.id.onSale()) {
+		return Stake{}, errors.New("the relays have yet to agree on the stake's settings: see `tollgate status`")
+	} else if account == nil {
 		return Stake{}, errors.New("this relay has yet to read the stake from the chain")
 	}
 	known := *account
@@ -189,19 +208,21 @@ type Stake struct {
 }
 
 // Status describes the stake.
-func (t *Treasury) Status() (s Stake) {
+func (t *Treasury) Status() Stake { return t.statusIn(t.id.onSale()) }
+
+func (t *Treasury) statusIn(slot auction.Slot) (s Stake) {
 	var account stake.Account
 	if newest := t.newest(); newest != nil {
 		account, s.Read = *newest, newest.Balance > 0
 	}
 	book := t.books.Book().Merge(account.Book)
-	_, s.MaxBid = t.id.Roster().Stake()
+	_, s.MaxBid = t.id.stake(slot)
 	s.Balance, s.Owed, s.Free, s.Takings = account.Balance, account.Owed, account.Free(), account.Takings
 	s.Missed, s.Resumed = book.Missed, book.Missed > 0 && !book.Stopped()
 	if stopped := account.WhyStopped(book); stopped != nil {
 		s.Stopped = stopped.Detail
 	}
-	if err := t.id.checkOwner(); err != nil {
+	if err := t.id.checkOwner(slot); err != nil {
 		s.Problem = err.Error()
 	} else if s.MaxBid > 0 && !t.Simulated {
 		s.Problem = NoSimulator

@@ -60,10 +60,11 @@ func startRelays(t *testing.T, nodes ...branch) (relays []relay) {
 	for i, node := range nodes {
 		r := relay{id: identity(eth.Gloas, nil), peers: peers}
 		r.id.Network.GenesisTime = time.Now().Add(-time.Minute)
-		ours := r.id.Roster().OnChainBuilder
+		policy, _ := r.id.Policy(0)
+		ours := policy.OnChainBuilder
 		ours.Wallet, ours.MaxStakeBid = new(config.Address(ethtest.CoopWallet)), new(config.InEther(80))
 		var err error
-		r.books, err = stakebook.Open(replicated.Config{Dir: t.TempDir(), Self: roster.RelayID(i), Roster: peers.Roster, Peers: peers.Ports[i]})
+		r.books, err = stakebook.Open(replicated.Config{Dir: t.TempDir(), Self: roster.RelayID(i), Roster: peers.Roster, Peers: peers.Ports[i]}, "coop", nil)
 		require.NoError(t, err)
 		t.Cleanup(func() { peers.Settle(t); require.NoError(t, r.books.Close()) })
 		r.Treasury = &onchain.Treasury{

@@ -27,7 +27,7 @@ func (f facts) stakeUnusable(found report) {
 }
 
 func (f facts) noStake(found report) {
-	if f.Stake != nil && f.Stake.MaxBid == 0 {
+	if f.Stake != nil && f.Stake.MaxBid == 0 && f.Agreed.Unagreed == "" {
 		found("", nil, "%s", onchain.NoStake)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
+	"github.com/tollgate-relay/tollgate/internal/ops/policy"
 	"github.com/tollgate-relay/tollgate/internal/records/builders"
 	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
@@ -55,6 +56,10 @@ type Status struct {
 	GloasProblem string        `json:"gloas_problem,omitempty"`
 	// Stake is nil until Gloas is scheduled.
 	Stake *onchain.Stake `json:"stake,omitempty"`
+	// Agreed has the settings that decide money.
+	Agreed policy.Report `json:"agreed"`
+	// UnlistedHost is one by which a proposer has lately named this relay, and that none of the network's URLs has.
+	UnlistedHost string `json:"unlisted_host,omitempty"`
 	// UnsupportedFrom is the first slot of a fork that this version does not know, if one is scheduled.
 	UnsupportedFrom *auction.Slot `json:"unsupported_from_slot,omitempty"`
 	// UnsupportedFork is its name, if the beacon nodes give one.

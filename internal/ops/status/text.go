@@ -36,6 +36,11 @@ func (s *Status) Write(out io.Writer) error {
 	if s.Stake != nil && s.Stake.Read {
 		fmt.Fprintf(w, "Stake\t%s\n", DescribeStake(*s.Stake))
 	}
+	for _, setting := range s.Agreed.Settings {
+		if s.Agreed.Unagreed == "" {
+			fmt.Fprintf(w, "Agreed\t%s\n", setting)
+		}
+	}
 	fmt.Fprintf(w, "Clients\t%s, %s listed, %d blocked, %d suspended\n",
 		count(s.Validators, "validator"), count(s.Builders.Listed, "builder"), s.Builders.Blocked, s.Builders.Suspended)
 	if n := len(s.Builders.Differences); n > 0 {

@@ -14,7 +14,7 @@ import (
 func TestWhatABrowserGets(t *testing.T) {
 	mux, key := webtest.NewMux(), auction.PublicKey{1}
 	Route(mux, nil, nil)
-	RouteHome(mux, About{Network: "<kestrel>", SigningKey: key})
+	RouteHome(mux, About{Network: "<kestrel>", SigningKey: key, Gloas: func(string) Gloas { return Gloas{HasKey: true, Listed: true} }})
 	ask := func(method, path string) *httptest.ResponseRecorder {
 		reply := httptest.NewRecorder()
 		mux.ServeHTTP(reply, httptest.NewRequest(method, "https://relay.example"+path, nil))

@@ -18,6 +18,15 @@ var homePage = template.Must(template.New("home").Parse(homeHTML))
 type About struct {
 	Network, Relay, Region string
 	SigningKey             auction.PublicKey
+	// Gloas says how the relay would answer a proposer that knows it by a host.
+	Gloas func(host string) Gloas
+}
+
+// Gloas is what a relay needs in order to answer proposers from that fork on.
+type Gloas struct {
+	// HasKey is set if it holds the on-chain builder's, and Listed if one of the network's URLs has the host.
+	HasKey, Listed bool
+	URLs           []string
 }
 
 // RouteHome adds a page at / that tells a visitor how to use the relay.
@@ -29,7 +38,7 @@ func RouteHome(mux *web.Mux, about About) {
 		}
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
-		_ = homePage.Execute(w, map[string]any{"About": about, "Scheme": scheme, "Host": r.Host}) // fails only if the client has gone
+		_ = homePage.Execute(w, map[string]any{"About": about, "Scheme": scheme, "Host": r.Host, "Gloas": about.Gloas(r.Host)}) // fails only if the client has gone
 		return nil
 	})
 }

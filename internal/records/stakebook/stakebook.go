@@ -1,4 +1,4 @@
-// Package stakebook keeps the one stake.Book on every relay's disk, and the copies in step.
+// Package stakebook keeps the one stake.Book on every relay's disk, and the copies in step. It also has any policy that the network has adopted.
 package stakebook
 
 import (
@@ -16,14 +16,16 @@ var key = []byte("book")
 // Table is one relay's copy. It is safe for concurrent use.
 type Table struct {
 	*replicated.Table
+	policyKey []byte
+	adopted   func(text string)
 
 	mu   sync.RWMutex
 	book stake.Book
 }
 
-// Open fills in the table's name and rules.
-func Open(config replicated.Config) (t *Table, err error) {
-	t = new(Table)
+// Open fills in the table's name and rules. It calls adopted whenever it meets the network's policy, which must not block.
+func Open(config replicated.Config, network string, adopted func(text string)) (t *Table, err error) {
+	t = &Table{policyKey: policyKey(network), adopted: adopted}
 	config.Name, config.Key, config.Merge, config.Remember = "stake", t.heed, merge, 8
 	config.Load = func(record []byte) { t.heed(record) }
 	if t.Table, err = replicated.Open(config); err != nil {
@@ -34,6 +36,9 @@ func Open(config replicated.Config) (t *Table, err error) {
 
 // heed returns a record's key. It obeys the record at once, so that a broken disk cannot keep a relay bidding.
 func (t *Table) heed(record []byte) ([]byte, bool) {
+	if isPolicy(record) {
+		return t.heedPolicy(record), true
+	}
 	book, ok := decode(record)
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -84,6 +89,9 @@ func decode(record []byte) (book stake.Book, ok bool) {
 }
 
 func merge(a, b []byte) []byte {
+	if isPolicy(a) {
+		return policyRecord(a, stateOf(a).Merge(stateOf(b)))
+	}
 	held, _ := decode(a) // heed has checked both
 	incoming, _ := decode(b)
 	return encode(held.Merge(incoming))

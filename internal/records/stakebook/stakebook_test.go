@@ -16,7 +16,7 @@ func TestAMissHoldsWithNoQuorumAndAfterARestart(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		peers := replicatedtest.New(t, replicatedtest.Members)
 		config := replicated.Config{Dir: t.TempDir(), Roster: peers.Roster, Peers: peers.Ports[0]}
-		table, err := stakebook.Open(config)
+		table, err := stakebook.Open(config, "coop", nil)
 		require.NoError(t, err)
 		require.Error(t, table.Record(t.Context(), stake.Book{Missed: 9}), "no peer is up")
 		require.Error(t, table.Record(t.Context(), stake.Book{Audited: 32, Takings: 5}))
@@ -25,7 +25,7 @@ func TestAMissHoldsWithNoQuorumAndAfterARestart(t *testing.T) {
 		peers.Settle(t)
 		require.NoError(t, table.Close())
 
-		table, err = stakebook.Open(config)
+		table, err = stakebook.Open(config, "coop", nil)
 		require.NoError(t, err)
 		require.Equal(t, want, table.Book())
 		require.NoError(t, table.Close())

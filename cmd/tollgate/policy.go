@@ -1,0 +1,133 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
+)
+
+// policyFlags are a config.Amendment.
+type policyFlags struct {
+	BuilderFile string            `name:"on-chain-builder" placeholder:"FILE" help:"Replace [on_chain_builder] with the table in a file."`
+	Wallet      *config.Address   `xor:"wallet" placeholder:"ADDRESS" help:"The address that blocks pay for a bid from the stake."`
+	MaxStakeBid *config.Ether     `xor:"limit" name:"max-stake-bid-eth" placeholder:"ETH" help:"The most that one bid may take from the stake."`
+	NoStake     bool              `xor:"wallet,limit" help:"Bid no stake."`
+	URLs        map[string]string `name:"url" mapsep:"none" placeholder:"NAME=URL" help:"Set the URL that proposers are given for a relay. May be repeated."`
+	AddURLs     []string          `name:"add-url" sep:"none" placeholder:"URL" help:"Add a URL that is no one relay's, such as a load balancer's. May be repeated."`
+	DropURLs    []string          `name:"drop-url" sep:"none" placeholder:"URL" help:"Drop one of the builder's urls. May be repeated."`
+}
+
+// takeAdopted gives a roster of an earlier release the policy that its network has adopted, if any.
+func takeAdopted(ctx context.Context, admin string, r *config.Roster) error {
+	var s status.Status
+	if err := status.Fetch(ctx, admin, "/status", &s); err != nil || s.Agreed.Adopted == nil {
+		return err
+	}
+	adopted, err := config.ParsePolicy(*s.Agreed.Adopted)
+	if err == nil {
+		r.SetPolicy(adopted)
+	}
+	return err
+}
+
+func hasPolicyOf(r *config.Roster, head *membership.File) bool {
+	agreed, err := config.ParseRoster("the roster in force", head.Document)
+	return err == nil && len(r.Policy().Differences(agreed.Policy())) == 0
+}
+
+func describePolicy(out io.Writer, r *config.Roster) {
+	lines := r.Policy().Lines()
+	switch {
+	case len(lines) == 0:
+		fmt.Fprintln(out, "It has no on-chain builder, and no close_at.")
+	case r.CoversPolicy():
+		fmt.Fprintln(out, "Its fingerprint covers these settings, which decide money:")
+	default:
+		fmt.Fprintln(out, "It is an earlier release's, so its fingerprint leaves out these settings. Relays adopt them once, when their files match:")
+	}
+	for _, line := range lines {
+		fmt.Fprintln(out, " ", line)
+	}
+}
+
+// compare describes a successor as a change, if the roster that it replaces is at hand.
+func (c *rosterValidateCmd) compare(ctx context.Context, r *config.Roster) (err error) {
+	var before *config.Roster
+	if c.From != "" {
+		if before, err = config.LoadRoster(c.From); err != nil {
+			return err
+		} else if before.Fingerprint() != r.Replaces {
+			return fmt.Errorf("%s has fingerprint %v, which is not the roster that %s replaces", c.From, before.Fingerprint(), c.Roster)
+		}
+	} else if r.Replaces == 0 {
+		return nil
+	} else if head, _, err := c.head(ctx); err == nil {
+		before, _ = config.ParseRoster("the roster in force", head.Document)
+	} else {
+		before, _ = config.LoadRoster("roster.toml")
+	}
+	switch {
+	case before != nil && before.Fingerprint() == r.Replaces:
+		describeChange(os.Stdout, before, r)
+		return r.CheckJoiners(before)
+	case before == nil || before.Fingerprint() != r.Fingerprint():
+		fmt.Printf("To see what it changes, give roster %v as --from.\n", r.Replaces)
+	}
+	return nil
+}
+
+// describeChange says what a roster does to the settings that decide money.
+func describeChange(out io.Writer, before, next *config.Roster) {
+	differences := before.Policy().Differences(next.Policy())
+	if len(differences) == 0 {
+		fmt.Fprintln(out, "It changes none of the settings that decide money.")
+	} else if next.FirstSlot > 0 {
+		fmt.Fprintf(out, "From slot %d, or as soon after as it takes over, it changes:\n", next.FirstSlot)
+	} else {
+		fmt.Fprintln(out, "From the slot in which it takes over, it changes:")
+	}
+	for _, d := range differences {
+		fmt.Fprintf(out, "  %s from %s to %s\n", d.Key, d.This, d.Other)
+	}
+	if next.OnChainBuilder == nil {
+		return
+	}
+	lacks := func(r *config.Roster, m config.Member) bool {
+		return !slices.ContainsFunc(r.Relays, func(other config.Member) bool { return other.Name == m.Name })
+	}
+	for _, m := range before.Relays {
+		if !lacks(next, m) {
+			continue
+		}
+		fmt.Fprintf(out, "NOTE: %s leaves with any copy that it has of the builder's key, which can spend the stake: see docs/gloas.md.\n", m.Name)
+		if m.URL == "" && len(next.OnChainBuilder.URLs) > 0 && (!before.KnowsURLOf(m) || next.KnowsURLOf(m)) {
+			fmt.Fprintf(out, "NOTE: if one of %q was only %s's, drop it with --drop-url.\n", next.OnChainBuilder.URLs, m.Name)
+		}
+	}
+	for _, m := range next.Relays {
+		if !next.KnowsURLOf(m) && (lacks(before, m) || before.KnowsURLOf(m)) {
+			fmt.Fprintf(out, "NOTE: %s has no URL of its own, and serves only proposers that name one of %q.\n", m.Name, next.Policy().URLs())
+		}
+	}
+}
+
+func warnOfBuilderKey(out io.Writer, settings *config.Relay, next *config.Roster) {
+	var key *eth.SecretKey
+	var err error
+	if settings.BuilderKeyFile != "" {
+		key, err = config.LoadBuilderKey(settings.BuilderKeyFile)
+	}
+	if err == nil {
+		err = next.Policy().CheckBuilderKey(key)
+	}
+	if err != nil && next.OnChainBuilder != nil {
+		fmt.Fprintf(out, "NOTE: this relay cannot bid as that roster's builder, as %v.\n", err)
+	}
+}
