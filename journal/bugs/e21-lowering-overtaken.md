@@ -1,4 +1,4 @@
-# E21: a refused lowering does not end a higher bid that another relay is still checking (open)
+# E21: a refused lowering does not end a higher bid that another relay is still checking (fixed)
 
 **Found by** a tester (a model), on running relays of c3ed6385. It is what [M25](m25-held-to-a-lowered-bid.md) left.
 
@@ -8,7 +8,7 @@ With the second relay killed after its answer, it was still on sale 3 s later.
 **Cause.** A cut names a sequence and no value. So a relay cuts only for the higher bids that it knows of, and hears of another relay's once it is valid. Until then the lowering is in its memory alone.
 If one relay has both bids, its cut comes before the higher one lands (`TestARefusedLoweringEndsABidThatItsRelayIsSimulating`).
 
-**Test.** `TestARefusedLoweringEndsABidThatAnotherRelayIsSimulating` is expected to fail.
+**Test.** `TestARefusedLoweringEndsABidThatAnotherRelayIsSimulating`, which failed until the fix below.
 
 **Failed attempts.** Each passed that test, and left an auction without a bid that nobody had lowered.
 
@@ -19,7 +19,31 @@ If one relay has both bids, its cut comes before the higher one lands (`TestARef
 
 A third was landed and undone. Where a refused offer needed a cut anyway, that reached up to its own sequence, or to the next bid known to be no higher. A tester (a model) then saw it end a valid lower bid that the relay had yet to hear of,
 and leave the auction empty, even over one connection. `TestARefusedLoweringLeavesALowerBidThatAnotherRelayIsSimulating` fails with it.
-In `TestARefusedLoweringEndsABidThatAnotherRelayIsSimulatingThoughALowerOneStands`, which is expected to fail, no cut can end the higher bid and spare the lower.
+In `TestARefusedLoweringEndsABidThatAnotherRelayIsSimulatingThoughALowerOneStands`, no such cut can end the higher bid and spare the lower.
 
 **Not built.** The second cut could wait 800 ms, as a taken bid's does. Every such refusal would then be a second old, and an `abandoned_parent` may be false by then.
-A cut that names a value would be exact, but it is a new kind of step in a lane, and needs a new level.
+
+## The fix: a ceiling
+
+A ceiling is a cut that names a value. It ends its builder's earlier bids that are worth more, whenever they come. A final refusal waits for a quorum to hold one. It replaces the cuts for known bids, and the wait for a quorum's news.
+
+It is not a step of a lane, since a lane's steps are in one order and a ceiling spares some. Each relay turns it into the same plain cut for each step that it ends, so words, proof and streams needed no change.
+Pulls name the ceilings, so a fresh relay has them all, and so does a checkpoint.
+
+| Question | Choice | What lost, on paper |
+|---|---|---|
+| Who must know of it? | Every fresh relay, by gossip | Holders alone, which would refuse the copy or report it. A holder that restarts forgets which bids it has seen |
+| A builder that raises past a limit needs a ceiling for each offer | A relay sends them at most every 100 ms. Past 16 it joins the two nearest in value that have no known bid between them | Joining the oldest, which keeps the lowest value for ever and ends every valid bid that takes longer than 16 offers. Refusing with `overloaded`, which hides the true reason |
+| When does one that is implied go? | Once the other has counted for 300 ms | At once, which would let a late bid show until the newer stamp. Giving the newer the older stamp, which dates a replacement before it was sent |
+| A parent with no auction | Up to eight get ceilings. Otherwise the refusal waits until an earlier bid would have stopped waiting for its parent | A ceiling for any near slot. This was built: voters cannot vote in a slot that nobody has announced, and seed 500052000174 got `unavailable` |
+
+So it is exact for up to 16 rising refusals while one bid is checked. Beyond that a bid at another relay may be ended though no offer lowered it. The builders' manual has always allowed that.
+
+**Checks.** `P7-replaced` now holds every final refusal to its promise, and a quarter of the seeds' replacements are refused unread. `P7-stands` no longer lets a refused raise excuse a bid's end.
+
+The new check found a second gap, in seed 750052000135. After the sale, a lowering on an abandoned parent got `abandoned_parent` and lowered nothing. It now gets `auction_closed` (`TestALoweringThatComesAfterTheSaleIsToldThatTheAuctionHasClosed`, which failed first).
+
+**On running relays.** With a 700 ms simulator, 500 went to one relay and 60 ms later 1 to another, which refused it and was killed. A third was then asked for 3 s. v0.6.1 served the 500 in 177 of 223 answers, and the fix in none of 202.
+The refusal took 186 and 176 ms. That is one run of each.
+
+**Cost.** A builder with 200 rising refusals a second, at two simulated relays, had up to 105 ceilings in hand. That adds 840 bytes to each pull.

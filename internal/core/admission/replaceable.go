@@ -23,7 +23,8 @@ const (
 func (a *Admission) replace(offer *Offer) (taken bool) {
 	key := a.place(offer)
 	replacement := lanes.Offer{Request: offer.Request, Key: key, Rank: offer.Rank, Sequence: offer.Sequence, ParentRoot: offer.ParentRoot, Trusted: offer.Listed && offer.Authenticated}
-	shut := cmp.Or(a.whyShut(key), a.whyLate(key.Slot, a.Now))
+	over := a.whyOver(key)
+	shut := cmp.Or(over, a.whyShut(key))
 	refusal := cmp.Or(offer.Refusal, shut)
 	if refusal == nil {
 		refusal = a.config.Lanes.Take(replacement)
@@ -31,7 +32,7 @@ func (a *Admission) replace(offer *Offer) (taken bool) {
 	switch {
 	case refusal == nil:
 		a.dropReplaced(func(w *waiting) bool { return w.Rank.Builder == offer.Rank.Builder })
-	case offer.Authenticated && !a.isOver(key):
+	case offer.Authenticated && over == nil:
 		a.config.Lanes.Decline(replacement, refusal)
 	default:
 		a.Refuse(offer.Request, cmp.Or(shut, refusal))
@@ -39,10 +40,15 @@ func (a *Admission) replace(offer *Offer) (taken bool) {
 	return refusal == nil
 }
 
-// isOver reports whether no builder may change an auction here any more.
-func (a *Admission) isOver(key auction.Key) bool {
-	c := &a.config
-	return key.Slot < c.Window.Oldest() || a.TooLate(key.Slot) || c.Foreign(key.Slot) || c.Claimed(key) || a.whyLate(key.Slot, a.Now) != nil
+// whyOver says why no builder may change an auction here any more. It comes before any other reason, which would imply that the offer had lowered its bids.
+func (a *Admission) whyOver(key auction.Key) *auction.Refusal {
+	switch c := &a.config; {
+	case key.Slot < c.Window.Oldest() || a.TooLate(key.Slot) || c.Foreign(key.Slot):
+		return a.whyShut(key)
+	case c.Claimed(key):
+		return slotClaimed
+	}
+	return a.whyLate(key.Slot, a.Now)
 }
 
 func (a *Admission) isReplaced(offer *Offer) bool {

@@ -104,7 +104,17 @@ func Cut(key Key, builder PublicKey, sequence uint64) *Bid {
 	return &Bid{Key: key.Bare(), Rank: Rank{BlockHash: LowestRank.BlockHash, Builder: builder}, Sequence: sequence}
 }
 
-// IsCut reports whether Cut made the bid.
+// Ceiling returns a cut that spares the bids which are worth no more than a value. If that is nothing, it is a plain cut.
+func Ceiling(key Key, builder PublicKey, sequence uint64, spares Value) *Bid {
+	cut := Cut(key, builder, sequence)
+	cut.Rank.Value = spares
+	return cut
+}
+
+// IsCeiling reports whether the bid is a cut that spares some.
+func (b *Bid) IsCeiling() bool { return b.IsCut() && b.Rank.Value != Value{} }
+
+// IsCut reports whether Cut or Ceiling made the bid.
 func (b *Bid) IsCut() bool { return b.Replaceable() && b.ID == Hash{} }
 
 // Replaceable reports whether a bid, which may be nil, is not firm.

@@ -104,7 +104,7 @@ func (g *Gossip) Tick() {
 		a.Register.Forget(visibility.Horizon(g.host.NetworkTime))
 	}
 	for _, p := range g.window.Parents() {
-		p.Change(func(ls register.Lanes) register.Lanes { return ls.Forget(visibility.Horizon(g.host.NetworkTime)) })
+		p.Forget(visibility.Horizon(g.host.NetworkTime), g.host.Now)
 	}
 	if g.voter != nil {
 		g.voter.tick()

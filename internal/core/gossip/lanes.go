@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/visibility"
@@ -15,24 +14,19 @@ import (
 
 // mergeInLane takes in a replaceable bid that most regions hold, or a cut.
 func (g *Gossip) mergeInLane(step register.Step) (changed bool) {
-	parent := g.window.Parent(step.Bid.Key)
 	// A wrong clock must not keep a replaced bid on sale.
 	step.VisibleAt = min(step.VisibleAt, visibility.LatestStamp(g.host.NetworkTime))
-	if parent.Lanes, changed = parent.Lanes.Merge(step); changed {
-		host.Assert(parent.Lanes.Of(step.Bid.Rank.Builder).IsStaircase(), "each step of a lane is newer than the last, and visible later")
-	}
-	if step.Bid.Pledged && !step.Bid.IsCut() {
-		return changed
-	}
-	var beneath bool
-	parent.Unpledged, beneath = parent.Unpledged.Merge(step)
-	return changed || beneath
+	return g.window.Parent(step.Bid.Key).Merge(step)
 }
 
 // MergeCut takes in a cut, and passes it on to this relay's followers.
 func (g *Gossip) MergeCut(cut *auction.Bid, visibleAt time.Duration) {
-	if cut.IsCut() && cut.Key.Slot >= g.window.Oldest() && g.mergeInLane(g.stepOf(cut, visibleAt)) {
-		g.sendDownstream(&message.Stored{Bid: *cut, VisibleAt: visibleAt})
+	before := g.window.Unpledged(cut.Key)
+	if !cut.IsCut() || cut.Key.Slot < g.window.Oldest() || !g.mergeInLane(g.stepOf(cut, visibleAt)) {
+		return
+	}
+	g.sendDownstream(&message.Stored{Bid: *cut, VisibleAt: visibleAt})
+	if !cut.IsCeiling() || !slices.Equal(before, g.window.Unpledged(cut.Key)) { // most ceilings end nothing
 		g.host.WakeAt(g.host.Now) // the leader may fall, and a runner-up be wanted
 	}
 }
@@ -43,11 +37,11 @@ func (g *Gossip) TellFollowers(m message.Message) { g.sendDownstream(m) }
 func (g *Gossip) knownLanes() (known []message.KnownLanes) {
 	for _, p := range g.window.Parents() {
 		switch {
-		case len(p.Lanes) == 0:
+		case len(p.Lanes)+len(p.Ceilings) == 0:
 		case g.host.TooLate(p.Key.Slot):
 			known = append(known, message.KnownLanes{Key: p.Key, Digest: new(p.Digest())})
 		default:
-			known = append(known, message.KnownLanes{Key: p.Key, Tops: p.Lanes.Summarize(), Unpledged: p.Unpledged.SummarizeUnder(p.Lanes)})
+			known = append(known, message.KnownLanes{Key: p.Key, Tops: p.Lanes.Summarize(), Unpledged: p.Unpledged.SummarizeUnder(p.Lanes), Ceilings: p.Ceilings.Summarize()})
 		}
 	}
 	return known
@@ -69,7 +63,7 @@ func (g *Gossip) laneSteps(pull *message.Pull, depth register.Depth) (steps []me
 				missing = append(missing, step)
 			}
 		}
-		for _, step := range missing {
+		for _, step := range append(p.Ceilings.MissingFrom(known.Ceilings), missing...) {
 			steps = append(steps, g.describeStep(step))
 		}
 	}

@@ -59,12 +59,12 @@ func (k *Keeper) review() {
 		return len(k.window.Rivals(l.key))+len(l.refusals) == 0 && (len(l.owed) == 0 || k.Now-l.owed[len(l.owed)-1].arrived > longPatience)
 	})
 	for _, l := range k.lanes {
-		if k.settle(l, l.confirmed); len(k.window.Rivals(l.key)) == 0 {
-			k.disowned(l) // a relay that is behind may have missed the auction
+		k.settle(l, l.confirmed)
+		if k.disown(l); len(k.window.Rivals(l.key)) == 0 {
 			continue
 		}
-		if sequence := max(k.lowered(l), k.overdue(l), k.disowned(l)); sequence > max(l.cutAt, l.confirmed) {
-			l.cutAt, l.issued = sequence, max(l.issued, sequence)
+		if sequence := max(k.lowered(l), k.overdue(l)); sequence > max(l.cutAt, l.confirmed) {
+			l.cutAt = sequence
 			k.cut(auction.Cut(l.key, l.latest.Rank.Builder, sequence))
 		}
 	}
@@ -188,7 +188,7 @@ func (k *Keeper) Withdraw(bid *auction.Bid, waiting ...func(won bool)) {
 // cut adds a cut to the round that is about to start.
 func (k *Keeper) cut(step *auction.Bid) *round {
 	key, builder := step.Key, step.Rank.Builder
-	cut := message.Cut{Builder: builder, Sequence: step.Sequence, Pledged: step.Pledged, VisibleAt: k.node.CutStamp()}
+	cut := message.Cut{Builder: builder, Sequence: step.Sequence, Pledged: step.Pledged, Spares: step.Rank.Value, VisibleAt: k.node.CutStamp()}
 	// It must leave no gap before a later bid that is stored already.
 	for _, lanes := range []register.Lanes{k.window.Lanes(key), k.window.Unpledged(key)} {
 		if at, found := lanes.Of(builder).Reaches(step); found {
@@ -228,7 +228,7 @@ func (k *Keeper) end(r *round, won bool) {
 	for _, cut := range r.Cuts.Cuts {
 		l := k.find(r.Key, &cut.Builder)
 		switch {
-		case l == nil:
+		case l == nil || cut.Spares != auction.Value{}:
 			continue
 		case won:
 			l.confirmed = max(l.confirmed, cut.Sequence)
@@ -248,7 +248,7 @@ func (k *Keeper) Receive(from host.Route, m message.Message) {
 		k.onLowered(m)
 	case *message.Cuts:
 		for _, cut := range m.Cuts {
-			k.node.MergeCut(auction.Cut(m.Key, cut.Builder, cut.Sequence).AsPledged(cut.Pledged), cut.VisibleAt)
+			k.node.MergeCut(auction.Ceiling(m.Key, cut.Builder, cut.Sequence, cut.Spares).AsPledged(cut.Pledged), cut.VisibleAt)
 		}
 		if m.Key.Slot >= k.window.Oldest() && k.node.Vote(m.Key.Slot) {
 			k.Send(from, &message.CutVote{Asked: m.Asked, Round: m.Round})

@@ -100,8 +100,11 @@ type lane struct {
 	refusals []refusal
 	// owed are the replacements that no quorum is known to have, in order of sequence.
 	owed []*replacement
-	// cutAt is the highest sequence in a round that is under way, issued the highest in any, and confirmed the highest that a quorum has.
-	cutAt, issued, confirmed uint64
+	// cutAt is the highest sequence in a round that is under way, and confirmed the highest that a quorum has.
+	cutAt, confirmed uint64
+	// sought and ceilings are the same for cuts that name a value.
+	sought, ceilings ceilings
+	nextCeiling      time.Duration
 }
 
 type replacement struct {
@@ -141,7 +144,7 @@ func (k *Keeper) Take(offer Offer) *auction.Refusal {
 	case !k.hasRoom(&offer.Rank.Builder, l == nil):
 		return tooMany
 	case l == nil:
-		l = &lane{key: offer.Key.Bare()}
+		l = &lane{key: offer.Key.Bare(), nextCeiling: k.Now}
 		k.lanes = append(k.lanes, l)
 	}
 	r := &replacement{Offer: offer, lane: l, arrived: k.Now}

@@ -11,9 +11,13 @@ import (
 
 // A builder is never held to a bid that it has lowered, so an offer that is refused still ends the earlier bids that it lowers.
 // If it was never taken it ends no others, or builders that raised past a limit would leave the auction with no bid.
+// Another relay may still be checking such a bid, so the cut names no bid but the offer's value. That is a ceiling (ceilings.go).
 
 // maxDeclined is ten seconds of a stream's rising offers.
 const maxDeclined = 1024
+
+// ParentPatience is how long a bid waits for its parent to be announced.
+const ParentPatience = 500 * time.Millisecond
 
 func isAbove(a, b *auction.Rank) bool { return bytes.Compare(a.Value[:], b.Value[:]) > 0 }
 
@@ -30,7 +34,7 @@ func (k *Keeper) Decline(offer Offer, why *auction.Refusal) {
 	offer.overtaken = why == stale
 	l := k.find(offer.Key, &builder)
 	if l == nil && (k.hasLaneOn(offer.Key, builder) || offer.Trusted && k.hasRoom(&builder, true)) {
-		l = &lane{key: offer.Key.Bare(), latest: Offer{Rank: auction.Rank{Builder: builder}}}
+		l = &lane{key: offer.Key.Bare(), latest: Offer{Rank: auction.Rank{Builder: builder}}, nextCeiling: k.Now}
 		k.lanes = append(k.lanes, l)
 	}
 	if l != nil {
@@ -50,56 +54,59 @@ var promiseNothing = []auction.Code{auction.Unavailable, auction.Overloaded, auc
 // holds keeps a refusal back if it must wait.
 func (k *Keeper) holds(l *lane, offer Offer, why *auction.Refusal, arrived time.Duration) bool {
 	r := refusal{offer, why, arrived, k.Now + roundLimit}
-	if slices.Contains(promiseNothing, why.Code) || k.find(l.key, &offer.Rank.Builder) != l || k.isSettled(l, r, k.onSale(l)) {
+	if slices.Contains(promiseNothing, why.Code) || k.find(l.key, &offer.Rank.Builder) != l || k.isSettled(l, r) {
 		return false
 	}
 	l.refusals = append(l.refusals, r)
 	return true
 }
 
-// isSettled reports whether a quorum has ended every bid that a refused offer lowers. A relay that is behind may not know them all.
-func (k *Keeper) isSettled(l *lane, r refusal, onSale []*auction.Bid) bool {
-	return r.Sequence <= l.confirmed || l.cutFor(r.Offer, onSale) <= l.confirmed && k.node.FreshAt(l.key.Slot) >= r.arrived
+// ceiling returns the cut that ends just the bids which an offer lowers.
+func (o *Offer) ceiling() *auction.Bid {
+	return auction.Ceiling(o.Key, o.Rank.Builder, o.Sequence, o.Rank.Value)
 }
 
-// cutFor returns the least cut that ends the bids which an offer lowers. Those that are gone from here may be so by an unconfirmed one.
-func (l *lane) cutFor(offer Offer, onSale []*auction.Bid) uint64 {
-	sequence := min(l.issued, offer.Sequence)
-	for _, bid := range onSale {
-		if bid.Sequence < offer.Sequence && isAbove(&bid.Rank, &offer.Rank) {
-			sequence = max(sequence, bid.Sequence+1)
-		}
-	}
-	return sequence
+// hasEnded reports whether a quorum has ended every bid that an offer lowers.
+func (l *lane) hasEnded(offer Offer) bool {
+	return offer.Sequence <= l.confirmed || l.ceilings.imply(offer.ceiling())
 }
 
-// disowned gives the refusals that are due, and returns the cut that refused offers need. A bid may come here after its lowering.
-func (k *Keeper) disowned(l *lane) (sequence uint64) {
+// isSettled reports whether a refusal may be given. With no ceiling, a quorum must still know of no auction
+// once any earlier bid has stopped waiting for one.
+func (k *Keeper) isSettled(l *lane, r refusal) bool {
+	return l.hasEnded(r.Offer) || !k.takesCeilings(l) && k.node.FreshAt(l.key.Slot) >= r.arrived+ParentPatience
+}
+
+// disown gives the refusals that are due, and seeks the ceilings that refused offers need.
+func (k *Keeper) disown(l *lane) {
 	if len(l.declined)+len(l.refusals) == 0 {
-		return 0
+		return
 	}
-	onSale := k.onSale(l)
-	l.declined = slices.DeleteFunc(l.declined, func(offer Offer) bool { return offer.Sequence <= l.confirmed })
+	var wanted ceilings
+	l.declined = slices.DeleteFunc(l.declined, l.hasEnded)
 	if !k.TooLate(l.key.Slot) { // or a relay that is cut off would ask for votes until it was mended
+		top := k.window.Unpledged(l.key).Of(l.latest.Rank.Builder).Top()
 		for _, offer := range l.declined {
-			if !offer.overtaken || k.unanswered[l.latest.Request] == nil {
-				sequence = max(sequence, l.cutFor(offer, onSale))
+			if (top == nil || top.Sequence < offer.Sequence) && (!offer.overtaken || k.unanswered[l.latest.Request] == nil) {
+				wanted = wanted.with(offer.ceiling())
 			}
 		}
 	}
 	l.refusals = slices.DeleteFunc(l.refusals, func(r refusal) bool {
 		switch {
-		case k.isSettled(l, r, onSale):
+		case k.isSettled(l, r):
 			k.Refuse(r.Request, r.why)
 		case k.Now >= r.deadline:
 			k.Refuse(r.Request, unconfirmed)
 		default:
-			sequence = max(sequence, l.cutFor(r.Offer, onSale))
+			wanted = wanted.with(r.ceiling())
 			return false
 		}
 		return true
 	})
-	return sequence
+	if k.takesCeilings(l) {
+		k.seek(l, wanted)
+	}
 }
 
 // HasLane reports whether a builder has sent a replaceable bid to an auction that is not over.

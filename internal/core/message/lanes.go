@@ -17,12 +17,13 @@ type Cuts struct {
 	Cuts  []Cut
 }
 
-// Cut ends a builder's bids that have a lower sequence, from a network time on.
+// Cut ends a builder's bids that have a lower sequence, from a network time on. If Spares is set, it ends only those that are worth more.
 type Cut struct {
 	Builder   auction.PublicKey
 	Sequence  uint64
 	Pledged   bool
 	VisibleAt time.Duration
+	Spares    auction.Value
 }
 
 // CutVote says that the sender has merged the cuts of a round.
@@ -46,4 +47,5 @@ type KnownLanes struct {
 	Digest *auction.Hash
 	// Unpledged has, for each top that is a pledge, the last step that is not.
 	Unpledged []register.LaneName
+	Ceilings  []register.CeilingName
 }

@@ -36,7 +36,12 @@ func (ls Lanes) Of(builder auction.PublicKey) *Register {
 // Merge returns the lanes with a step added, and whether that changed them.
 func (ls Lanes) Merge(step Step) (_ Lanes, changed bool) {
 	lane := ls.Of(step.Bid.Rank.Builder).Clone()
-	if !lane.Merge(step) {
+	changed = lane.Merge(step)
+	// A cut that a ceiling makes is due when that was, which may be before the later steps that came ahead of it.
+	if step.Bid.IsCut() && !slices.ContainsFunc(lane.tops, func(s Step) bool { return compare(s, step) >= 0 && s.Deadline <= step.Deadline }) {
+		lane.tops, changed = append(lane.tops, step), true
+	}
+	if !changed {
 		return ls, false
 	}
 	at, found := ls.search(&step.Bid.Rank.Builder)

@@ -55,14 +55,28 @@ func (r *Replicator) OnCopy(order *message.Copy, bid *auction.Bid) {
 	name := message.Write{Slot: bid.Key.Slot, ID: bid.StepID(), Entry: order.Entry, Staged: order.Staged}
 	if group[0] == r.Self.ID {
 		w := r.write(name)
-		if w.bid != nil {
+		if w.bid == nil {
+			w.bid, w.newBytes, w.asked = bid, order.NewBytes, slices.Clone(group)
+			r.recruit(w, r.lacking(w))
+		} else if !r.retry(w) {
 			return
 		}
-		w.bid, w.newBytes, w.asked = bid, order.NewBytes, slices.Clone(group)
-		r.recruit(w, r.lacking(w))
 	}
 	r.syncing = append(r.syncing, syncing{write: name, coordinator: group[0], started: r.Now, mark: r.stamps.Mark()})
 	r.Emit(Persist{Bid: bid, Staged: order.Staged})
+}
+
+// retry takes a further copy of a payload, and reports whether this relay should sync it again.
+// Holders that have failed get another chance if there are too few others, or one busy moment would refuse the bid.
+func (r *Replicator) retry(w *write) (again bool) {
+	if r.lacking(w) <= 0 {
+		return false
+	}
+	again = slices.Contains(w.failed, r.Self.ID)
+	w.asked = slices.DeleteFunc(w.asked, func(id roster.RelayID) bool { return id != r.Self.ID && slices.Contains(w.failed, id) })
+	w.failed = nil
+	r.recruit(w, r.lacking(w))
+	return again
 }
 
 // Persisted takes the outcome of a Persist.

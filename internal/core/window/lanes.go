@@ -3,8 +3,10 @@ package window
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 )
 
@@ -14,17 +16,54 @@ type Parent struct {
 	Lanes register.Lanes
 	// Unpledged are the lanes as they would be had no bid been pledged.
 	Unpledged register.Lanes
+	Ceilings  register.Ceilings
 
 	digested register.Lanes
 	digest   auction.Hash
 }
 
-// Digest returns that of the lanes.
+// Digest returns that of the lanes and ceilings.
 func (p *Parent) Digest() auction.Hash {
 	if all := append(slices.Clip(p.Lanes), p.Unpledged.Under(p.Lanes)...); !slices.Equal(p.digested, all) {
 		p.digested, p.digest = all, all.Digest()
 	}
-	return p.digest
+	return p.Ceilings.AddTo(p.digest)
+}
+
+// Merge takes in a step or a ceiling, with the cuts that ceilings then call for, and reports whether that changed anything.
+func (p *Parent) Merge(step register.Step) (changed bool) {
+	var cuts []register.Step
+	if step.Bid.IsCeiling() {
+		p.Ceilings, changed = p.Ceilings.Merge(step)
+		builder := step.Bid.Rank.Builder
+		for _, held := range slices.Concat(p.Lanes.Of(builder).Steps(), p.Unpledged.Of(builder).Steps()) {
+			cuts = append(cuts, p.Ceilings.Cuts(held)...)
+		}
+	} else {
+		changed, cuts = p.mergeStep(step), p.Ceilings.Cuts(step)
+	}
+	for _, cut := range cuts {
+		changed = p.mergeStep(cut) || changed
+	}
+	return changed
+}
+
+func (p *Parent) mergeStep(step register.Step) (changed bool) {
+	if p.Lanes, changed = p.Lanes.Merge(step); changed {
+		host.Assert(p.Lanes.Of(step.Bid.Rank.Builder).IsStaircase(), "each step of a lane is newer than the last, and visible later")
+	}
+	if step.Bid.Pledged && !step.Bid.IsCut() {
+		return changed
+	}
+	var beneath bool
+	p.Unpledged, beneath = p.Unpledged.Merge(step)
+	return changed || beneath
+}
+
+// Forget drops what has had no bearing on the winner since the horizon.
+func (p *Parent) Forget(horizon, now time.Duration) {
+	p.Change(func(ls register.Lanes) register.Lanes { return ls.Forget(horizon) })
+	p.Ceilings = p.Ceilings.Forget(p.Unpledged, horizon, now)
 }
 
 // Change does the same to both sets of lanes.
@@ -64,6 +103,14 @@ func (w *Window) Lanes(key auction.Key) register.Lanes {
 func (w *Window) Unpledged(key auction.Key) register.Lanes {
 	if p := w.findParent(key); p != nil {
 		return p.Unpledged
+	}
+	return nil
+}
+
+// Ceilings returns those on a key's slot and parent.
+func (w *Window) Ceilings(key auction.Key) register.Ceilings {
+	if p := w.findParent(key); p != nil {
+		return p.Ceilings
 	}
 	return nil
 }

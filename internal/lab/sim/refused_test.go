@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 func TestARefusedReplacementEndsOnlyABidThatItLowers(t *testing.T) {
@@ -72,7 +72,7 @@ func TestALoweringIsRefusedForGoodOnlyOnceAQuorumHasItsCut(t *testing.T) {
 
 func (s story) unfitBid(key auction.Key, wei uint64, builder int) *bid {
 	b := s.sequence(s.newBid(key, wei, builder))
-	b.unfit = auction.Refuse(auction.Malformed, "the trace is unfit")
+	b.unfit = unfitTrace
 	return b
 }
 
@@ -105,7 +105,7 @@ func TestARefusedLoweringEndsABidThatItsRelayIsSimulating(t *testing.T) {
 
 func TestARefusedLoweringEndsABidThatAnotherRelayIsSimulating(t *testing.T) {
 	tellInSlotsOf(t, 12*time.Second, func(s story) {
-		knownbug.Expect(t, "E21", s.lowerWhileSimulated(s.follower(usEast), s.follower(euNorth)))
+		require.NoError(t, s.lowerWhileSimulated(s.follower(usEast), s.follower(euNorth)))
 	})
 }
 
@@ -195,6 +195,89 @@ func TestAnOvertakenLoweringCountsOnceWhatOvertookItHasFailed(t *testing.T) {
 
 func TestARefusedLoweringEndsABidThatAnotherRelayIsSimulatingThoughALowerOneStands(t *testing.T) {
 	tellInSlotsOf(t, 12*time.Second, func(s story) {
-		knownbug.Expect(t, "E21", s.lowerWhileSimulated(s.follower(usEast), s.follower(euNorth), 50))
+		require.NoError(t, s.lowerWhileSimulated(s.follower(usEast), s.follower(euNorth), 50))
+	})
+}
+
+func TestARefusedLoweringOutlastsItsRelayAndReachesOneThatMissedIt(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		key, first, second := s.open(1), s.follower(usEast), s.follower(euNorth)
+		floor := s.save(key, 50, euWest)
+		s.replacing, s.simulation = true, 1500*ms
+		s.offer(s.sequence(s.newBid(key, 500, 2)), first)
+		s.runFor(200 * ms)
+		far := func(r *relay) bool { return r.Region == tokyo }
+		s.cut(far, group(far).others, 300*ms)
+		require.Equal(t, auction.Malformed, s.answerTo(s.unfitBid(key, 100, 2), second))
+		s.cut(only(second), only(second).others, 5*time.Second)
+		for s.runFor(900 * ms); s.now < s.slotStart(0)+4*time.Second; s.runFor(5 * ms) {
+			s.serves(s.follower(tokyo), floor)
+		}
+	})
+}
+
+func TestARefusedLoweringEndsABidThatWaitsForItsParent(t *testing.T) {
+	for _, slotIsOpen := range []bool{false, true} {
+		tellInSlotsOf(t, 12*time.Second, func(s story) {
+			if slotIsOpen {
+				s.open(1)
+			}
+			s.runFor(settleTime)
+			s.replacing = true
+			key := s.newKey(1)
+			s.offer(s.sequence(s.newBid(key, 500, 2)), s.follower(usEast))
+			s.after(400*ms, func() { s.reorg(key) })
+			require.Equal(t, auction.Malformed, s.answerTo(s.unfitBid(key, 100, 2), s.follower(euNorth)))
+			s.runFor(2 * time.Second)
+			require.Nil(t, s.header(s.follower(euWest), key).Bid)
+		})
+	}
+}
+
+func TestABuilderThatRaisesPastALimitKeepsItsBidAndSwellsNoPull(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		key, entry := s.open(1), s.follower(usEast)
+		kept, most := s.store(key, 100, 2, entry), 0
+		var last *bid
+		for i := range uint64(600) {
+			last = s.unfitBid(key, 101+i, 2)
+			s.offer(last, []*relay{entry, s.follower(tokyo)}[i%2])
+			s.runFor(5 * ms)
+			for _, state := range s.voters(euWest)[0].checkpoint.States {
+				most = max(most, len(state.Steps))
+			}
+		}
+		s.settleOn(key, kept)
+		require.Equal(t, unfitTrace, last.refusal)
+		require.Less(t, most, 2*16*5, "two relays each send up to 16 in a round, and five rounds' are kept")
+	})
+}
+
+func TestBidsAreSoldThoughEveryOtherRaiseIsRefused(t *testing.T) {
+	for _, refusing := range []roster.Region{usEast, euNorth} {
+		tellInSlotsOf(t, 12*time.Second, func(s story) {
+			key, entry := s.open(1), s.follower(usEast)
+			s.settleOn(key, s.store(key, 10, 2, entry))
+			s.simulation = 200 * ms
+			for i := range uint64(40) {
+				s.offer(s.sequence(s.newBid(key, 100+2*i, 2)), entry)
+				s.offer(s.unfitBid(key, 101+2*i, 2), s.follower(refusing))
+				s.runFor(40 * ms)
+				require.NotNil(t, s.header(s.follower(euWest), key).Bid)
+			}
+		})
+	}
+}
+
+func TestALoweringThatComesAfterTheSaleIsToldThatTheAuctionHasClosed(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key, entry := s.open(1), s.follower(usEast)
+		sold := s.store(key, 100, 2, entry)
+		s.settleOn(key, sold)
+		s.delivers(entry, sold, 7*time.Second)
+		s.reorg(s.newKey(1))
+		s.runFor(100 * ms)
+		_, code := s.replace(key, 10, 2, entry)
+		require.Equal(t, auction.AuctionClosed, code)
 	})
 }

@@ -48,7 +48,22 @@ type replacement struct {
 	sequence uint64
 	at       time.Duration
 	stored   bool
+	// refused is set if it ends only the bids that are worth more.
+	refused bool
 }
+
+func (r replacement) ends(b *bid) bool {
+	return b.sequence != 0 && r.sequence > b.sequence && r.sharesLane(b) && (!r.refused || b.isWorthMoreThan(r.bid))
+}
+
+func (b *bid) isWorthMoreThan(other *bid) bool {
+	return b.Rank.Value.Big().Cmp(other.Rank.Value.Big()) > 0
+}
+
+// passing are the refusals after which a builder sends its bid again, or knows that it came too late.
+var passing = []auction.Code{auction.Unavailable, auction.Overloaded, auction.UploadTimedOut, auction.StaleSequence, auction.AuctionClosed, auction.PastSlot}
+
+var unfitTrace = auction.Refuse(auction.Malformed, "the trace is unfit")
 
 func (b *bid) sharesLane(other *bid) bool {
 	return b.Rank.Builder == other.Rank.Builder && b.Key.Bare() == other.Key.Bare()
@@ -95,6 +110,8 @@ func (w *world) replaceAtRandom(b *bid) {
 			next = w.newBid(pick(w.dice, append(w.rivals(b.Key), b.Key, b.Key)...), 1+w.random.Uint64N(b.Rank.Value.Big().Uint64()*5/4+1), b.builder)
 			if next.wholeBody, next.namesRoot = w.chance(0.1), b.namesRoot; b.flaw != nil {
 				next.flaw = pick(w.dice, flaws...)
+			} else if w.chance(0.25) {
+				next.unfit = unfitTrace
 			}
 		}
 		w.offer(w.sequence(next), pick(w.dice, w.relays...))
@@ -104,7 +121,8 @@ func (w *world) replaceAtRandom(b *bid) {
 
 // noteReplacement takes the answer to a replaceable bid.
 func (w *world) noteReplacement(p *process, b *bid, sequence uint64, a host.Answer) {
-	if a.Refusal != nil && !a.Refusal.Code.Replaces() {
+	refused := a.Refusal != nil && !a.Refusal.Code.Replaces()
+	if refused && (!b.mayReplace() || slices.Contains(passing, a.Refusal.Code)) {
 		return
 	}
 	if !b.mayReplace() {
@@ -113,7 +131,7 @@ func (w *world) noteReplacement(p *process, b *bid, sequence uint64, a host.Answ
 	if !w.replacing {
 		return // a trial has too many
 	}
-	w.replacements.answered = append(w.replacements.answered, replacement{b, sequence, w.now, a.Refusal == nil})
+	w.replacements.answered = append(w.replacements.answered, replacement{b, sequence, w.now, a.Refusal == nil, refused})
 	date := w.now + staleLimit
 	for _, r := range w.relays {
 		w.at(date, func() { w.askHeader(r, b.Key, nil, nil) })
@@ -139,7 +157,7 @@ func (w *world) checkReplacements(p *process, q headers.Query, served *bid) {
 		switch {
 		case r.at > date-staleLimit:
 			return
-		case served != nil && served.sequence != 0 && r.sequence > served.sequence && r.sharesLane(served):
+		case served != nil && r.ends(served):
 			if !w.excuses("a replaced bid for a date, as network time may have been wrong", q.Moment != nil && !w.keepsTimeSince(r.at)) {
 				w.violate(Replaced, "%v served %v, %v after %v had replaced it", p, served, date-r.at, r.bid)
 			}
@@ -153,5 +171,7 @@ func (w *world) checkReplacements(p *process, q headers.Query, served *bid) {
 }
 
 func (w *world) mayHaveEnded(r replacement) bool {
-	return w.replacements.barred[r.Rank.Builder] || slices.ContainsFunc(w.replacements.offered, func(b *bid) bool { return b.sequence > r.sequence && r.sharesLane(b) })
+	return w.replacements.barred[r.Rank.Builder] || slices.ContainsFunc(w.replacements.offered, func(b *bid) bool {
+		return b.sequence > r.sequence && r.sharesLane(b) && (b.unfit == nil || r.isWorthMoreThan(b))
+	})
 }
