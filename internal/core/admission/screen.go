@@ -13,7 +13,7 @@ import (
 const (
 	// earlyLimit is how long a bid waits for its parent to be announced: time
 	// enough for the news to come from a peer if this relay's feed is behind.
-	earlyLimit = 500 * time.Millisecond
+	earlyLimit = lanes.ParentPatience
 	waitLimit  = 3 * time.Second
 	// cutOffLimit is how stale a relay may be and still try to save bids.
 	cutOffLimit = time.Second
