@@ -122,6 +122,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Relays' roster files differ on what decides money, so no stake is bid: see `tollgate status`" }
 
+      - alert: TollgateStakeStrayed
+        expr: max(tollgate_problems{check="stake_strayed"}) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "A block that no relay sold took stake, so the builder's key may be stolen: see `tollgate status`" }
+
       - alert: TollgateStakeUnusable
         expr: tollgate_problems{check="stake_unusable"} > 0
         for: 5m

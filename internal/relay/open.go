@@ -153,6 +153,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	if err := patiently(func() error { return r.openReporting(foundWholeFrom) }); err != nil {
 		return closeAll, err
 	}
+	r.treasury.Sales = r.ledger
 	r.dataDir.TablesTold()
 	closers = append(closers, r.ledger.Close, r.openPublic())
 	return closeAll, nil

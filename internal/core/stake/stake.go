@@ -37,7 +37,20 @@ type Block struct {
 	Payload, BuiltOn auction.Hash
 	Builder          uint64
 	Value            Gwei
+	// Sale matters only if the builder is the network's.
+	Sale Sale
 }
+
+// Sale says whether the relays sold a block. They sell from the stake only those that pay the agreed
+// wallet. Whoever else has the builder's key can spend the stake on a block that pays anybody.
+type Sale uint8
+
+// A block is Unknown until a row is found, or a quorum has none.
+const (
+	Unknown Sale = iota
+	Sold
+	Unsold
+)
 
 // Builder is the network's entry in the state after a block.
 type Builder struct {
@@ -49,7 +62,7 @@ type Builder struct {
 
 // Account is the builder's standing on one branch.
 type Account struct {
-	// Owed is the part of Balance that may be promised already. Takings are all that payloads have paid.
+	// Owed is the part of Balance that may be promised already. Takings are all that payloads have paid the agreed wallet.
 	Balance, Owed, Takings Gwei
 	// Book is the one that the audit began with, and what it found.
 	Book Book
@@ -58,6 +71,8 @@ type Account struct {
 	Awaited *Block
 	// Settled is the slot before which every debt has been paid, and Unread the latest that the audit skipped.
 	Settled, Unread auction.Slot
+	// Stray is the latest slot, of those that the book has yet to settle, whose block took stake and was not the relays'.
+	Stray auction.Slot
 }
 
 // Audit reads the branch that ends in tip, back to where its debts are paid and the book takes over.
@@ -68,6 +83,11 @@ func Audit(book Book, builder Builder, tip auction.Hash, epoch auction.Slot, loo
 	}
 	// Relays settle whole epochs, so that they seldom write, and write the same.
 	a := Account{Balance: builder.Balance, Takings: book.Takings, Settled: (cleared - min(cleared, pendingEpochs*epoch)) / epoch * epoch}
+	for _, b := range blocks {
+		if b.Builder == builder.Index && b.Value > 0 && b.Sale == Unknown && b.Slot > max(book.Audited, builder.Since) {
+			a.Settled = min(a.Settled, (b.Slot-1)/epoch*epoch) // or its takings would be left out for good
+		}
+	}
 	found := Book{Audited: a.Settled, Takings: book.Takings}
 	for i, b := range blocks {
 		switch {
@@ -77,6 +97,11 @@ func Audit(book Book, builder Builder, tip auction.Hash, epoch auction.Slot, loo
 		case blocks[i-1].BuiltOn != b.Payload:
 			found.Missed = max(found.Missed, b.Slot)
 			a.Owed += b.valueIf(b.Slot >= a.Settled)
+		case b.Sale != Sold:
+			a.Owed += b.valueIf(b.Slot > cleared)
+			if b.Sale == Unsold && b.Value > 0 {
+				a.Stray = max(a.Stray, b.Slot)
+			}
 		default:
 			a.Owed += b.valueIf(b.Slot > cleared)
 			a.Takings += b.valueIf(b.Slot > book.Audited)

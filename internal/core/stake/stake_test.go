@@ -36,7 +36,7 @@ func (b *branch) audit(t *testing.T, book stake.Book) stake.Account {
 		slot := auction.Slot(root[0])<<8 | auction.Slot(root[1])
 		block := stake.Block{Slot: slot, Parent: name(slot - 1), Payload: root, BuiltOn: name(slot - 1)}
 		if _, bid := b.delivered[slot]; bid {
-			block.Builder, block.Value = ours, 10
+			block.Builder, block.Value, block.Sale = ours, 10, stake.Sold
 		}
 		if delivered, bid := b.delivered[slot-1]; bid && !delivered {
 			block.BuiltOn = name(slot - 2)

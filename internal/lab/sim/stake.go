@@ -44,6 +44,8 @@ type stakeWorld struct {
 type bookKeeper struct {
 	book, backup stake.Book
 	downUntil    auction.Slot
+	// lacksRows is set while it has no record of sales, and no quorum's word.
+	lacksRows bool
 }
 
 // beaconBlock is a block, and the state after it.
@@ -54,6 +56,8 @@ type beaconBlock struct {
 	revealed bool
 	// voted is set if the block had the votes to make its builder pay, payload or not.
 	voted bool
+	// stray is set if it took the network's stake, but somebody else sold it and kept what it paid.
+	stray bool
 
 	balance, takings stake.Gwei
 	// pending payments become queued ones, which payloads pay out.
@@ -82,6 +86,7 @@ func (w *world) runStake() {
 	if stopped := s.audit(k, s.head).WhyStopped(k.book); stopped != nil {
 		s.violate(Resumes, "an operator has resumed, but %v", stopped)
 	}
+	w.runPolicy()
 }
 
 func (s *stakeWorld) disturb() {
@@ -125,7 +130,8 @@ func (s *stakeWorld) reorgTo(to *beaconBlock) {
 // tend does a relay's background work, which a crash or a partition may cut short.
 func (s *stakeWorld) tend(k *bookKeeper) {
 	if k.downUntil <= s.slot && s.chance(0.3) {
-		k.book = s.audit(k, s.head).Book
+		k.lacksRows = s.slot%2 == 0
+		k.book, k.lacksRows = s.audit(k, s.head).Book, false
 	}
 	if peer := pick(s.dice, s.keepers...); max(k.downUntil, peer.downUntil) <= s.slot && s.chance(0.2) {
 		k.book = k.book.Merge(peer.book)
@@ -148,7 +154,15 @@ func (s *stakeWorld) audit(k *bookKeeper, tip *beaconBlock) stake.Account {
 		if next = b.parent; b.root != root {
 			return stake.Block{}, errors.New("the audit left its branch")
 		}
-		return b.Block, nil
+		block := b.Block
+		switch {
+		case k.lacksRows:
+		case b.stray:
+			block.Sale = stake.Unsold
+		default:
+			block.Sale = stake.Sold
+		}
+		return block, nil
 	})
 	if err != nil {
 		panic(err)
@@ -165,6 +179,7 @@ func (s *stakeWorld) proposeOn(parent *beaconBlock) {
 		value := pick(s.dice, maxStakeBid/10, maxStakeBid, maxStakeBid+1, account.Free())
 		if account.Admit(k.book, b.BuiltOn, value, maxStakeBid) == nil {
 			b.Builder, b.Value, b.revealed = ourIndex, value, b.revealed && !s.chance(s.missRate)
+			b.stray = s.slot%11 == 0
 			s.checkStakeBid(b, account)
 			if s.slot%3 == 0 {
 				s.gossipOn(b, account)
@@ -202,7 +217,9 @@ func (s *stakeWorld) childOf(parent *beaconBlock, full bool) *beaconBlock {
 		return b
 	}
 	paid := min(len(b.queued), paymentsPerPayload)
-	b.BuiltOn, b.takings = parent.Payload, b.takings+ourShare(parent)
+	if b.BuiltOn = parent.Payload; !parent.stray {
+		b.takings += ourShare(parent)
+	}
 	b.balance, b.queued = b.balance-ourShare(b.queued[:paid]...), b.queued[paid:]
 	return b
 }

@@ -56,6 +56,10 @@ type Books interface {
 
 // Accounts has the builder's account on the branch of each open auction. It is safe for concurrent use.
 type Accounts struct {
+	// Sales must be set before an auction opens.
+	Sales    Sales
+	verdicts verdicts
+
 	id    *Identity
 	chain Chain
 	books Books
@@ -89,6 +93,7 @@ func (au *audit) isOf(policy *config.Policy) bool {
 // NewAccounts also answers peers that ask for one.
 func NewAccounts(id *Identity, chain Chain, books Books, self roster.RelayID, peers rpc.Peers, log *slog.Logger) *Accounts {
 	a := &Accounts{id: id, chain: chain, books: books, self: self, peers: peers, log: log, audits: map[auction.Key]*audit{}, blocks: map[auction.Hash]beacon.BidBlock{}}
+	a.verdicts.blocks = map[auction.Hash]verdict{}
 	askAccount.Handle(peers, func(_ context.Context, _ roster.RelayID, asked subject) (stake.Account, error) {
 		for _, found := range a.find(func(au *audit) bool { return au.subject() == asked && au.account != nil }) {
 			return *found.account, nil
@@ -187,8 +192,13 @@ func (a *Accounts) read(ctx context.Context, of subject) (none stake.Account, er
 	}
 	epoch := auction.Slot(network.SlotsPerEpoch)
 	builder := stake.Builder{Index: entry.Index, Balance: entry.Balance, Since: auction.Slot(max(entry.Epoch, network.Current().Start(eth.Gloas))) * epoch}
-	return stake.Audit(a.books.Book(), builder, of.Root, epoch, func(root auction.Hash) (stake.Block, error) {
+	book := a.books.Book()
+	a.verdicts.forget(book.Audited)
+	return stake.Audit(book, builder, of.Root, epoch, func(root auction.Hash) (stake.Block, error) {
 		b, err := a.block(ctx, root)
+		if err == nil && b.Builder == builder.Index && b.Value > 0 && b.Slot > book.Audited {
+			b.Sale = a.verdicts.on(b.Block, tip.Slot, a.Sales)
+		}
 		return b.Block, err
 	})
 }

@@ -202,6 +202,8 @@ type Stake struct {
 	// Missed is the latest slot whose payload was missed. Resumed is set once an operator has accepted that.
 	Missed  auction.Slot `json:"missed_slot,omitzero"`
 	Resumed bool         `json:"resumed,omitzero"`
+	// Stray is a recent slot whose block took stake, and that the relays did not sell.
+	Stray auction.Slot `json:"stray_slot,omitzero"`
 	// Stopped says why an operator must resume, and Problem why else this relay takes no bid on the stake.
 	Stopped string `json:"stopped,omitempty"`
 	Problem string `json:"problem,omitempty"`
@@ -218,7 +220,7 @@ func (t *Treasury) statusIn(slot auction.Slot) (s Stake) {
 	book := t.books.Book().Merge(account.Book)
 	_, s.MaxBid = t.id.stake(slot)
 	s.Balance, s.Owed, s.Free, s.Takings = account.Balance, account.Owed, account.Free(), account.Takings
-	s.Missed, s.Resumed = book.Missed, book.Missed > 0 && !book.Stopped()
+	s.Missed, s.Resumed, s.Stray = book.Missed, book.Missed > 0 && !book.Stopped(), account.Stray
 	if stopped := account.WhyStopped(book); stopped != nil {
 		s.Stopped = stopped.Detail
 	}

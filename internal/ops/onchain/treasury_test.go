@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,8 +43,20 @@ func (b branch) BidBlock(_ context.Context, root auction.Hash) (beacon.BidBlock,
 	return beacon.BidBlock{Block: block}, nil
 }
 
-func (branch) BuilderAfter(context.Context, beacon.BidBlock, auction.PublicKey) (beacon.Builder, error) {
+func (branch) BuilderAfter(_ context.Context, _ beacon.BidBlock, key auction.PublicKey) (beacon.Builder, error) {
+	if key != ethtest.OnChainBuilder().Key.Public() {
+		return beacon.Builder{Status: beacon.Unknown}, nil
+	}
 	return beacon.Builder{Index: 3, Status: beacon.Active, Deposit: beacon.Deposit{Balance: stake.Reserve + 100}}, nil
+}
+
+// sales has the slots for which this relay has a row, and those for which only a quorum has.
+type sales struct{ here, elsewhere []auction.Slot }
+
+func (s *sales) HasSold(slot auction.Slot, _ auction.Hash) bool { return slices.Contains(s.here, slot) }
+
+func (s *sales) ConfirmSold(_ context.Context, slot auction.Slot, _ auction.Hash) (bool, error) {
+	return slices.Contains(s.elsewhere, slot), nil
 }
 
 type relay struct {
@@ -72,6 +85,7 @@ func startRelays(t *testing.T, nodes ...branch) (relays []relay) {
 			Simulated:  true,
 			PaymentCap: func(auction.Slot, auction.PublicKey) (eth.Gwei, bool) { return 0, false },
 		}
+		r.Sales = &sales{}
 		relays = append(relays, r)
 	}
 	for _, r := range relays {
@@ -104,6 +118,53 @@ func TestOnlyASimulatedBlockWithinTheFreeStakeIsAdmitted(t *testing.T) {
 	require.NotNil(t, r.Screen(walletTrace(a, 71)), "it must not wait for a grant")
 	r.Simulated = false
 	require.ErrorContains(t, r.admit(a, 1), "no simulator")
+}
+
+func TestTakingsLeaveOutABlockThatTheRelaysDidNotSell(t *testing.T) {
+	chain := branch{0: {}}
+	for slot := auction.Slot(1); slot <= 7; slot++ {
+		chain[slot] = stake.Block{Slot: slot, Parent: named(slot - 1), BuiltOn: named(slot - 1), Payload: named(slot), Builder: 3, Value: 8 >> slot}
+	}
+	r := startRelays(t, chain, nil, nil)[0]
+	r.id.Network.GenesisTime = time.Now().Add(-2 * time.Minute)
+	r.Sales = &sales{here: []auction.Slot{1}, elsewhere: []auction.Slot{3}}
+	require.Eventually(t, func() bool {
+		r.on(7)
+		s := r.Status()
+		return s.Takings == 4+1 && s.Stray == 2
+	}, 10*time.Second, 50*time.Millisecond)
+}
+
+func TestAKeyFileDecidesNothingForOtherRelays(t *testing.T) {
+	r := startRelays(t, missedOnce, nil, nil)[0]
+	r.id.Key = eth.GenerateKey()
+	require.NoError(t, r.admit(r.on(1), 70), "the audit is of the agreed builder")
+	require.ErrorContains(t, r.id.WhyNotServe(2), "not the roster's")
+}
+
+func TestARelayWithNoSimulatorTakesNoBidWhereStakeIsBid(t *testing.T) {
+	r := startRelays(t, missedOnce, nil, nil)[0]
+	r.PaymentCap = func(auction.Slot, auction.PublicKey) (eth.Gwei, bool) { return 50, true }
+	trusted := walletTrace(r.on(1), 40)
+	trusted.FeeRecipient = eth.Address{1}
+	require.Nil(t, r.Screen(trusted))
+	r.Simulated = false
+	require.ErrorContains(t, r.Screen(trusted), "no simulator")
+}
+
+func TestSettingsThatAreNotAgreedBackNoStakeAndSpoilNoAuction(t *testing.T) {
+	r := startRelays(t, missedOnce, nil, nil)[0]
+	own, _ := r.id.Policy(0)
+	r.id.Policy = func(auction.Slot) (*config.Policy, bool) { return own, false }
+	r.PaymentCap = func(auction.Slot, auction.PublicKey) (eth.Gwei, bool) { return 50, true }
+	a := r.on(1)
+	require.ErrorContains(t, r.admit(a, 1), "yet to agree")
+	require.Error(t, r.WhyNotSign(a.Opening().Key, &eth.SignedBuilderBid{Staked: true, Trace: *walletTrace(a, 1)}))
+	trusted := walletTrace(a, 51)
+	trusted.FeeRecipient = eth.Address{1}
+	require.ErrorContains(t, r.Screen(trusted), "yet to agree")
+	trusted.Value = auction.Wei(50e9)
+	require.Nil(t, r.Screen(trusted))
 }
 
 func TestARelayThatLacksTheParentAsksItsPeers(t *testing.T) {

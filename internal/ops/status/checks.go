@@ -94,6 +94,7 @@ var checks = []struct {
 	{"clock_out", facts.clockOut, "Mend NTP on that relay's machine. The relay needs no restart."},
 	{peerTrouble, facts.peerTrouble, "Run `tollgate status --all` to see what each relay says of itself."},
 	{"payload_missed", facts.payloadMissed, "Find the cause with `tollgate slot`, and then run `tollgate resume-stake`."},
+	{"stake_strayed", facts.stakeStrayed, "Check that the block paid the wallet. If not, somebody else is using the builder's key: see docs/gloas.md."},
 	{"stake_unusable", facts.stakeUnusable, "Look it up in the runbook."},
 	{"no_stake", facts.noStake, "Have the members approve a `wallet` and `max_stake_bid_eth`: see docs/gloas.md."},
 	{"builder_suspended", facts.builderSuspended, "Run `tollgate builders` to see which, and reinstate it once it has made good the slot."},

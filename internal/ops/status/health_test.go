@@ -99,6 +99,7 @@ func TestEachFaultHasItsProblemsAndNoOthers(t *testing.T) {
 		"a dead follower":             {func(s *Status) { s.Peers = []Peer{{Region: "us", Silent: true}} }, nil, []string{followerDown}, nil},
 		"another retention":           {func(s *Status) { s.Peers = []Peer{{Report: Report{Terms: config.Terms{"retention": "1h"}}}} }, nil, []string{"settings_differ"}, nil},
 		"files that differ":           {func(s *Status) { s.Agreed.Unagreed, s.Stake = "the files differ", &onchain.Stake{} }, nil, []string{SettingsUnagreed}, nil},
+		"stake that no relay sold":    {func(s *Status) { s.Stake = &onchain.Stake{MaxBid: 5, Stray: 4} }, nil, []string{"stake_strayed"}, nil},
 		"an edited wallet":            {func(s *Status) { s.Agreed.Ignored = "`wallet` differs" }, nil, []string{"edit_ignored"}, nil},
 		"a URL that the roster lacks": {func(s *Status) { s.UnlistedHost = "dee.example" }, nil, []string{URLNotListed}, nil},
 		"a peer on the next roster": {func(s *Status) {

@@ -26,6 +26,12 @@ func (f facts) stakeUnusable(found report) {
 	}
 }
 
+func (f facts) stakeStrayed(found report) {
+	if s := f.Stake; s != nil && s.Stray > 0 {
+		found("", nil, "the block of slot %d took stake, but no relay has a record of selling it, so the takings leave it out", s.Stray)
+	}
+}
+
 func (f facts) noStake(found report) {
 	if f.Stake != nil && f.Stake.MaxBid == 0 && f.Agreed.Unagreed == "" {
 		found("", nil, "%s", onchain.NoStake)

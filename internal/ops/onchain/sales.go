@@ -1,0 +1,67 @@
+package onchain
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/stake"
+)
+
+const (
+	// recordedWithin is how many slots a sale's row may take to reach a quorum.
+	recordedWithin = 4
+	confirmLimit   = 2 * time.Second
+)
+
+// Sales is the record of the blocks that the relays have sold. Those from the stake paid the wallet that was agreed for their slots.
+type Sales interface {
+	HasSold(slot auction.Slot, blockHash auction.Hash) bool
+	ConfirmSold(ctx context.Context, slot auction.Slot, blockHash auction.Hash) (bool, error)
+}
+
+// verdicts has a quorum's last word on each block for which this relay has no row. It is safe for concurrent use.
+type verdicts struct {
+	mu     sync.Mutex
+	blocks map[auction.Hash]verdict
+}
+
+type verdict struct {
+	slot auction.Slot
+	sale stake.Sale
+}
+
+// on never waits, since bids wait for the audit. It asks again at each audit, in case the row is only late.
+func (v *verdicts) on(b stake.Block, tip auction.Slot, sales Sales) stake.Sale {
+	if sales.HasSold(b.Slot, b.Payload) {
+		return stake.Sold
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	last := v.blocks[b.Payload].sale
+	if last != stake.Sold && b.Slot+recordedWithin <= tip {
+		go v.ask(b, sales)
+	}
+	return last
+}
+
+func (v *verdicts) ask(b stake.Block, sales Sales) {
+	ctx, cancel := context.WithTimeout(context.Background(), confirmLimit)
+	defer cancel()
+	sold, err := sales.ConfirmSold(ctx, b.Slot, b.Payload)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if err == nil && sold {
+		v.blocks[b.Payload] = verdict{b.Slot, stake.Sold}
+	} else if err == nil {
+		v.blocks[b.Payload] = verdict{b.Slot, stake.Unsold}
+	}
+}
+
+func (v *verdicts) forget(before auction.Slot) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	maps.DeleteFunc(v.blocks, func(_ auction.Hash, old verdict) bool { return old.slot < before })
+}
