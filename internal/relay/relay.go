@@ -110,6 +110,7 @@ type Relay struct {
 	payments  atomic.Pointer[payments]
 	prepared  prepared
 	onChain   *onchain.Identity
+	pqCheck   onchain.PQCheck
 	treasury  *onchain.Treasury
 	// arrivals are when the bids that entered here came, until they are visible. It is used under the driver's lock.
 	arrivals  map[auction.Ref]time.Time
@@ -188,6 +189,7 @@ func (r *Relay) loops() []func(context.Context) {
 		func(ctx context.Context) {
 			r.beacon.KeepEvidence(ctx, filepath.Join(r.setup.Relay.DataDir, "evidence"))
 		},
+		r.watchPQKey,
 		func(ctx context.Context) { r.onChain.Watch(ctx, r.beacon.Builder, r.log) },
 		func(ctx context.Context) { r.simulators.Run(ctx, r.network) },
 	}

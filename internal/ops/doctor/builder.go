@@ -17,9 +17,6 @@ func (e *exam) checkBuilder(ctx context.Context, network *eth.Network) {
 	if network == nil || network.Current().Start(eth.Gloas) == eth.Never {
 		return
 	}
-	if schedule := network.Current(); schedule.UnsupportedName == eth.Izar {
-		e.warn("builder", fmt.Sprintf("at epoch %d %s", schedule.UnsupportedEpoch, onchain.KeyEnding), "see Izar in docs/gloas.md")
-	}
 	if _, maxBid := e.setup.Roster.Policy().Stake(); maxBid == 0 {
 		e.warn("stake", onchain.NoStake, "have the members approve a wallet and max_stake_bid_eth, as docs/gloas.md says")
 	} else if len(e.setup.Relay.Simulators) == 0 {

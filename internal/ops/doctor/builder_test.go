@@ -79,7 +79,10 @@ func TestNoDepositIsSignedBeforeTheFork(t *testing.T) {
 
 func TestForksAheadAreWarnedOf(t *testing.T) {
 	_, client := startChain(t, chain.Script{Fork: "gloas", HezeEpoch: 1000, UnknownForkEpoch: 2000}, eth.GenerateKey())
-	require.Regexp(t, "WARN .*at epoch 2000 Izar will exit the builder", builderFindings(t, client, nil))
+	require.Regexp(t, "WARN .*Izar will exit the builder", findings(config.Relay{}, func(e *exam) {
+		e.beacon, e.setup.Roster.OnChainBuilder = client, &config.OnChainBuilder{}
+		e.checkPQKey(t.Context(), client.Network())
+	}))
 
 	old := httptest.NewServer(chain.Simulator{Network: func() *eth.Network { return ethtest.Network(eth.Gloas, time.Now(), time.Second) }})
 	defer old.Close()

@@ -33,6 +33,7 @@ func Examine(ctx context.Context, configPath string, out io.Writer) error {
 	network := e.checkBeaconNodes(ctx)
 	e.checkFolder(network)
 	e.checkBuilder(ctx, network)
+	e.checkPQKey(ctx, network)
 	e.checkURL()
 	e.checkSimulator(ctx, network)
 	e.checkPeers(ctx, network)

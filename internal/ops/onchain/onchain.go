@@ -18,9 +18,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
-// KeyEnding warns of Izar. No endpoint short of the whole state tells who has registered.
-const KeyEnding = "Izar will exit the builder unless it has registered a post-quantum key, which a relay cannot check"
-
 var errNoIndex = errors.New("no beacon node has given the builder's index yet, and the roster has no on_chain_builder.index")
 
 // Identity is safe for concurrent use.

@@ -1,11 +1,6 @@
 package status
 
-import (
-	"strings"
-
-	"github.com/tollgate-relay/tollgate/internal/chain/eth"
-	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
-)
+import "strings"
 
 func (f facts) forkUnsupported(found report) {
 	if from := f.UnsupportedFrom; from != nil {
@@ -22,7 +17,7 @@ func (f facts) simulatorUnready(found report) {
 }
 
 func (f facts) builderKeyEnding(found report) {
-	if f.UnsupportedFork == eth.Izar && f.UnsupportedFrom != nil && f.CurrentSlot < *f.UnsupportedFrom {
-		found("", nil, "at slot %d %s", *f.UnsupportedFrom, onchain.KeyEnding)
+	if s := f.PQKey; s != nil && s.Due && s.Problem != "" {
+		found("", nil, "%s", s.Problem)
 	}
 }

@@ -60,6 +60,8 @@ type Status struct {
 	Agreed policy.Report `json:"agreed"`
 	// UnlistedHost is one by which a proposer has lately named this relay, and that none of the network's URLs has.
 	UnlistedHost string `json:"unlisted_host,omitempty"`
+	// PQKey is nil until the relay has a post-quantum key, or Izar is scheduled.
+	PQKey *onchain.PQStanding `json:"pq_key,omitempty"`
 	// UnsupportedFrom is the first slot of a fork that this version does not know, if one is scheduled.
 	UnsupportedFrom *auction.Slot `json:"unsupported_from_slot,omitempty"`
 	// UnsupportedFork is its name, if the beacon nodes give one.

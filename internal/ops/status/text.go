@@ -41,6 +41,9 @@ func (s *Status) Write(out io.Writer) error {
 			fmt.Fprintf(w, "Agreed\t%s\n", setting)
 		}
 	}
+	if s.PQKey != nil && s.PQKey.Problem == "" {
+		fmt.Fprintf(w, "PQ key\t%s is registered, as of slot %d\n", s.PQKey.Registered, s.PQKey.ReadAt)
+	}
 	fmt.Fprintf(w, "Clients\t%s, %s listed, %d blocked, %d suspended\n",
 		count(s.Validators, "validator"), count(s.Builders.Listed, "builder"), s.Builders.Blocked, s.Builders.Suspended)
 	if n := len(s.Builders.Differences); n > 0 {

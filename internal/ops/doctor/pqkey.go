@@ -1,0 +1,29 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
+)
+
+// checkPQKey warns from Heze on, which is sooner than status does, since a key takes hours to make.
+func (e *exam) checkPQKey(ctx context.Context, network *eth.Network) {
+	if network == nil || e.setup.Roster.OnChainBuilder == nil {
+		return
+	}
+	const fix = "follow Izar in docs/gloas.md, and fund the stake before that fork closes deposits"
+	check := onchain.PQCheck{Chain: e.beacon, Key: e.setup.PQKey, Policy: e.setup.Roster.Policy}
+	fork, _ := network.ForkAt(network.SlotAt(time.Now()))
+	switch s := check.Look(ctx); {
+	case s == nil && fork == eth.Heze:
+		e.warn("pq key", "builder_pq_key_file is not set, and Izar will exit a builder that has no post-quantum key", fix)
+	case s == nil:
+	case s.Problem != "":
+		e.warn("pq key", s.Problem, fix)
+	default:
+		e.pass("pq key", fmt.Sprintf("the chain has the post-quantum key %s", s.Registered))
+	}
+}
