@@ -145,7 +145,9 @@ type Answer struct {
 
 // BeatenOn returns the parent beacon root on which a bid that got NotNeeded would be outbid, if the relay has not seen the bid's own.
 // A bid that is built on another should be sent again with its ParentRoot.
-func (a Answer) BeatenOn() (root Hash, named bool) { return (*auction.Refusal)(&a).BeatenOn() }
+func (a Answer) BeatenOn() (root Hash, named bool) {
+	return (&auction.Refusal{Code: a.Code, Detail: a.Detail}).BeatenOn()
+}
 
 // Terms say whether the relay takes Blobs ahead from the builder, whether it has the builder's
 // consent to FirmBids on record, and in Forks the first slot of each fork, by name.

@@ -138,7 +138,7 @@ func (c *Client) await(ctx context.Context, bid *Bid, produce producer) (Answer,
 func (c *Client) sendBid(bid *Bid, produce producer, answered func(Answer, error)) error {
 	offered := stream.Bid{SignedTrace: bid.Trace[:], RootSigned: bid.RootSigned, Trustless: bid.Trustless, Sequence: bid.Sequence, Void: bid.Void, MakesDeltas: c.terms.Deltas}
 	if refusal := c.whyNotSend(bid); refusal != nil {
-		go answered(Answer(*refusal), nil)
+		go answered(Answer{Code: refusal.Code, Detail: refusal.Detail}, nil)
 		return nil
 	}
 	offered.Pessimistic = bid.Pessimistic && c.terms.Pessimistic

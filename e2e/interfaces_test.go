@@ -69,7 +69,7 @@ func (n *network) interfaces(t testing.TB) []bidInterface {
 		return func(body []byte) builder.Answer {
 			said, err := frames.Send(flags, body)(t.Context())
 			if require.NoError(t, err); said.Refusal() != nil {
-				return builder.Answer(*said.Refusal())
+				return builder.Answer{Code: said.Refusal().Code, Detail: said.Refusal().Detail}
 			}
 			return builder.Answer{Code: builder.Saved}
 		}

@@ -96,5 +96,5 @@ func (a *account) whyDown() *auction.Refusal {
 			return auction.Refuse(auction.Unavailable, "the gateway reaches no relay: `tollgate gateway status` says why")
 		}
 	}
-	return new(auction.Refusal(*refused))
+	return &auction.Refusal{Code: refused.Code, Detail: refused.Detail}
 }

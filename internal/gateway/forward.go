@@ -171,7 +171,7 @@ func refusalOf(answer builder.Answer, err error) *auction.Refusal {
 	if err != nil {
 		return auction.Refuse(auction.Unavailable, "the relay gave no answer: %v", err)
 	}
-	return new(auction.Refusal(answer))
+	return &auction.Refusal{Code: answer.Code, Detail: answer.Detail}
 }
 
 func (f *flight) refused(o outcome) {

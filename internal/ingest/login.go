@@ -34,7 +34,7 @@ func (s *session) greet(ctx context.Context) (hello stream.Hello, err error) {
 	}
 	answer := stream.Answer{Code: stream.Welcome}
 	if err != nil {
-		answer = stream.Answer(*s.api.mux.RefusalOf(err))
+		answer = stream.AnswerOf(s.api.mux.RefusalOf(err))
 	} else {
 		answer.Detail = s.api.terms(hello.Builder, s.listed)
 		terms := stream.ParseTerms(answer.Detail)

@@ -224,9 +224,9 @@ func (s *session) handOver(ctx context.Context) {
 func (s *session) answer(id uint64, success auction.Code, err error) {
 	answer := stream.Answer{Code: success}
 	if err != nil {
-		answer = stream.Answer(*s.api.mux.RefusalOf(err))
+		answer = stream.AnswerOf(s.api.mux.RefusalOf(err))
 	}
-	if _, named := (*auction.Refusal)(&answer).BeatenOn(); answer.Code == auction.Outbid && !named {
+	if _, named := (&auction.Refusal{Code: answer.Code, Detail: answer.Detail}).BeatenOn(); answer.Code == auction.Outbid && !named {
 		answer.Detail = "" // Nearly every answer is this one, and the code says it all.
 	}
 	s.send(answer.Record(id))

@@ -92,7 +92,7 @@ func (r *Relay) forfeit(e collateral.Forfeit) {
 	if header, err := eth.ParseHeader(bid); err == nil {
 		signed = fmt.Sprintf("%#x", new(header.Trace()).Append(nil))
 	}
-	r.builders.Forfeit(trust.ForfeitFor(bid.Pledge(), signed, trust.VerdictAt(r.setup.Self.Name, e.Verdict)))
+	r.builders.Forfeit(trust.ForfeitFor(bid.Pledge(), signed, fmt.Sprintf("%.200s (at %s)", e.Verdict, r.setup.Self.Name), e.Cause))
 }
 
 // answerInvalid tells a builder that its block has failed only once any forfeit is sure to outlast this relay.

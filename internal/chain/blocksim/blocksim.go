@@ -80,7 +80,7 @@ func (s *Simulator) validate(ctx context.Context, block Block, stepAside func())
 	case err != nil:
 		return auction.Refuse(auction.Unavailable, "no verdict from the block simulator: %v", err)
 	case verdict != nil:
-		return auction.Refuse(auction.SimulationFailed, "simulation failed: %s", verdict.Message)
+		return auction.Refuse(auction.SimulationFailed, "simulation failed: %s", verdict.Message).Because(auction.CauseOfVerdict(verdict.Message))
 	}
 	return nil
 }

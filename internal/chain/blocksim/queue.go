@@ -72,7 +72,7 @@ func (q *Queue) Validate(ctx context.Context, block Block) error {
 	case errors.Is(err, replication.Outbid):
 		return replication.Outbid
 	case progress.Verdict.Objection != "":
-		return auction.Refuse(auction.SimulationFailed, "%s", progress.Verdict.Objection)
+		return auction.Refuse(auction.SimulationFailed, "%s", progress.Verdict.Objection).Because(progress.Verdict.Cause)
 	case err != nil || progress.Stage == turns.Ended:
 		return errBusy
 	}
@@ -83,7 +83,7 @@ func (q *Queue) Validate(ctx context.Context, block Block) error {
 	err = q.simulator.validate(ctx, block, sync.OnceFunc(func() { updates <- turns.Progress{Stage: turns.Aside} }))
 	verdict := turns.Verdict{Passed: err == nil}
 	if refusal, is := errors.AsType[*auction.Refusal](err); is && refusal.Code == auction.SimulationFailed {
-		verdict.Objection = refusal.Detail
+		verdict.Objection, verdict.Cause = refusal.Detail, refusal.Cause
 	}
 	updates <- turns.Progress{Stage: turns.Ended, Verdict: verdict}
 	return err

@@ -3,6 +3,7 @@ package blocksim
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -166,7 +167,13 @@ func TestABidIsRunOnceWhereverItEnters(t *testing.T) {
 			for relay := range r.relays {
 				b := worth(2)
 				b.RegisteredGasLimit = mark
-				bids.Go(func() { assert.Equal(t, want, codeOf(r.relays[relay].Validate(t.Context(), b))) })
+				bids.Go(func() {
+					err := r.relays[relay].Validate(t.Context(), b)
+					assert.Equal(t, want, codeOf(err))
+					if refusal, is := errors.AsType[*auction.Refusal](err); is {
+						assert.Equal(t, auction.CauseOfVerdict(refusal.Detail), refusal.Cause)
+					}
+				})
 			}
 			bids.Wait()
 			r.relays[1].Valid(worth(3).Bid) // from another region

@@ -3,7 +3,6 @@ package eth
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -32,10 +31,8 @@ func (v *Validator) BuiltOn(trace SignedTrace, p payload.Payload, announced []*A
 	}))
 }
 
-const wrongHash = "does not match the payload, which hashes to"
-
 // IsMisfit reports whether Summarise refused a block that may be valid on other attributes.
 func IsMisfit(err error) bool {
 	refusal, refused := errors.AsType[*auction.Refusal](err)
-	return refused && (refusal.Code == auction.WrongAttributes || strings.Contains(refusal.Detail, wrongHash))
+	return refused && (refusal.Code == auction.WrongAttributes || refusal.Cause == auction.OtherHash)
 }

@@ -89,7 +89,7 @@ func (v *Validator) Summarise(trace SignedTrace, p payload.Payload, attributes *
 		return nil, nil, err
 	}
 	if hash := frame.BlockHash(digest.trieRoot, attributes.ParentRoot, digest.accessList); hash != trace.BlockHash {
-		return nil, nil, auction.Refuse(auction.BadPayload, "block hash %s "+wrongHash+" %s", trace.BlockHash, hash)
+		return nil, nil, auction.Refuse(auction.BadPayload, "block hash %s does not match the payload, which hashes to %s", trace.BlockHash, hash).Because(auction.OtherHash)
 	}
 	if unproven, err = v.blobs.match(trace.Slot, b.Blobs, digest.versionedHashes); err != nil {
 		return nil, nil, err

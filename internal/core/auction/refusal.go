@@ -72,6 +72,7 @@ var (
 type Refusal struct {
 	Code   Code
 	Detail string
+	Cause  Cause
 }
 
 // Refuse builds a Refusal with a formatted detail.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
-	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
 // Those who took a lien, or knew its block's verdict, may have been cut off or restarted. So every relay
@@ -77,8 +76,8 @@ func (q Inquiry) Conclude(e Evidence) (findings []host.Effect) {
 			return findings
 		case !e.AwaitsVerdict(q.Pledge): // the builder has been reinstated meanwhile
 		// Any other fault of another copy may be in a stranger's blobs.
-		case bid.ID == q.pledged, q.hasItsPayment(bid) && trust.IsOnPayment(refusal.Detail) && !e.Underpays(bid):
-			return append(findings, Forfeit{Bid: bid, Verdict: refusal.Detail})
+		case bid.ID == q.pledged, q.hasItsPayment(bid) && refusal.Cause == auction.Unpaid && !e.Underpays(bid):
+			return append(findings, Forfeit{Bid: bid, Verdict: refusal.Detail, Cause: refusal.Cause})
 		}
 	}
 	return findings

@@ -60,12 +60,12 @@ func TestAnyCopyAtALiensValueSpeaksForItsPayment(t *testing.T) {
 			Underpays:     func(*auction.Bid) bool { return underpays },
 			AwaitsVerdict: func(auction.Pledge) bool { return true },
 			Simulate: func(*auction.Bid, auction.Hash) *auction.Refusal {
-				return auction.Refuse(auction.SimulationFailed, unpaid)
+				return auction.Refuse(auction.SimulationFailed, unpaid).Because(auction.Unpaid)
 			},
 		})
 	}
 	require.Equal(t, []host.Effect{Discharge{raise.Pledge()}}, conclude(true, false, passed), "it was never pledged")
-	require.Equal(t, []host.Effect{Forfeit{Bid: raise, Verdict: unpaid}}, conclude(false, false), "its payment failed")
+	require.Equal(t, []host.Effect{Forfeit{Bid: raise, Verdict: unpaid, Cause: auction.Unpaid}}, conclude(false, false), "its payment failed")
 	require.Empty(t, conclude(true, false), "the block has passed at no value")
 	require.Empty(t, conclude(true, true, passed), "the copy may name another payee")
 	require.Empty(t, conclude(false, true))

@@ -19,6 +19,7 @@ var (
 type Forfeit struct {
 	Bid     *auction.Bid
 	Verdict string
+	Cause   auction.Cause
 }
 
 // Failed answers for a pledged bid that has not passed. Its builder hears that it is invalid only once a quorum has withdrawn it.
@@ -27,7 +28,7 @@ func (k *Keeper) Failed(request host.RequestID, bid *auction.Bid, refusal *aucti
 	case auction.Outbid, auction.Overloaded: // it was never run
 		k.Refuse(request, refusal)
 	case auction.SimulationFailed:
-		k.Emit(Forfeit{Bid: bid, Verdict: refusal.Detail})
+		k.Emit(Forfeit{Bid: bid, Verdict: refusal.Detail, Cause: refusal.Cause})
 		k.node.Withdraw(bid, func(won bool) {
 			if !won {
 				refusal = unconfirmed

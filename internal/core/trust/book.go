@@ -58,6 +58,8 @@ type Decision struct {
 	FromFile bool `cbor:"from_file,omitzero"`
 	// Evidence is that of a lien or a forfeit.
 	Evidence Evidence `cbor:"evidence,omitzero"`
+	// Cause is why a forfeit's block failed.
+	Cause auction.Cause `cbor:"cause,omitzero"`
 }
 
 // Entry is a decision at one version.

@@ -94,9 +94,9 @@ func importOf(lien Decision) Decision {
 }
 
 // ForfeitFor returns the entry for a pledged bid that has failed.
-func ForfeitFor(p auction.Pledge, signedTrace, verdict string) Entry {
+func ForfeitFor(p auction.Pledge, signedTrace, note string, cause auction.Cause) Entry {
 	d := decisionOn(Forfeit, p)
-	d.Note, d.Evidence.SignedTrace = verdict, signedTrace
+	d.Note, d.Cause, d.Evidence.SignedTrace = note, cause, signedTrace
 	return Entry{d, 1}
 }
 

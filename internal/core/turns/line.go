@@ -82,6 +82,7 @@ type Ticket struct {
 type Verdict struct {
 	Passed    bool
 	Objection string
+	Cause     auction.Cause
 }
 
 // Progress is a ticket's stage, and its verdict if it has ended with one.

@@ -25,6 +25,9 @@ type Answer struct {
 	Detail string
 }
 
+// AnswerOf returns what a builder is told of a refusal.
+func AnswerOf(r *auction.Refusal) Answer { return Answer{Code: r.Code, Detail: r.Detail} }
+
 // Record encodes the answer as its code, a space and its detail.
 func (a Answer) Record(id uint64) Record {
 	detail := a.Detail[:min(len(a.Detail), maxDetailBytes)]

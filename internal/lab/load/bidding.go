@@ -136,7 +136,7 @@ func (b *bidding) send(ctx context.Context, o *offer) {
 		}
 		o.links[i].send(a.streamedBid(ctx), func(answer builder.Answer, err error) {
 			if err == nil && answer.Code != builder.Saved {
-				err = asOutbid(new(auction.Refusal(answer)))
+				err = asOutbid(&auction.Refusal{Code: answer.Code, Detail: answer.Detail})
 			}
 			b.end(a, err)
 		})

@@ -117,7 +117,8 @@ func (b *bidding) sendFrame(ctx context.Context, a *attempt, sent *dehydrator) e
 	}
 	answer, err := await(ctx)
 	if refusal := answer.Refusal(); refusal != nil {
-		return new(builder.RefusedError(*asOutbid(refusal)))
+		refusal = asOutbid(refusal)
+		return &builder.RefusedError{Code: refusal.Code, Detail: refusal.Detail}
 	}
 	return err
 }

@@ -197,7 +197,7 @@ func (p *process) forfeit(e collateral.Forfeit) {
 	if b := p.world.ledger.find(e.Bid); b.flaw != reverts {
 		p.world.violate(Blameless, "%v blamed %v, which did not fail its simulation", p, b)
 	}
-	p.book.Merge(trust.ForfeitFor(e.Bid.Pledge(), "", e.Verdict))
+	p.book.Merge(trust.ForfeitFor(e.Bid.Pledge(), "", e.Verdict, e.Cause))
 }
 
 func (w *world) noteFailure(b *bid, sequence uint64, a host.Answer) {

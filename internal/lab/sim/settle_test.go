@@ -162,7 +162,7 @@ func TestNoSimulatorsWordMakesADebtOfAnImportedBlockThatPays(t *testing.T) {
 		s.deliver(signed, s.relays[4], false)
 		s.runFor(time.Second)
 		for _, r := range s.relays {
-			r.book.Merge(trust.ForfeitFor(signed.bid.Pledge(), "", "mismatched block state root"))
+			r.book.Merge(trust.ForfeitFor(signed.bid.Pledge(), "", "mismatched block state root", auction.InvalidBlock))
 		}
 		require.NotEmpty(t, s.relays[4].book.Debts(builderKey(secured)))
 		s.passSlots(2)

@@ -87,7 +87,7 @@ func (t *ticket) begin() {
 	verdict, load := turns.Verdict{Passed: true}, 1
 	switch t.bid.flaw {
 	case reverts:
-		verdict = turns.Verdict{Objection: reverts.Detail}
+		verdict = turns.Verdict{Objection: reverts.Detail, Cause: reverts.Cause}
 	case hangs:
 		verdict, load = turns.Verdict{}, 0
 	}

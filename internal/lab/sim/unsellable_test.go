@@ -21,7 +21,7 @@ func TestAPledgeThatMayNoLongerBeSoldGivesWayToTheNextBest(t *testing.T) {
 		"the collateral is lowered": func(s story, _ *bid) { s.lodge(secured, 99) },
 		"it failed under another sequence": func(s story, b *bid) {
 			for _, r := range s.relays {
-				r.book.Merge(trust.ForfeitFor(b.Pledge(), "", reverts.Detail))
+				r.book.Merge(trust.ForfeitFor(b.Pledge(), "", reverts.Detail, reverts.Cause))
 			}
 		},
 		"its builder turns suspect": func(s story, b *bid) {

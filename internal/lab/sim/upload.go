@@ -29,7 +29,7 @@ var (
 	corrupt   = auction.Refuse(auction.BadPayload, "the payload is corrupt")
 	misplaced = auction.Refuse(auction.WrongFeeRecipient, "the block pays someone else")
 	badProofs = auction.Refuse(auction.BadPayload, "a blob's proofs are wrong")
-	reverts   = auction.Refuse(auction.SimulationFailed, "the block does not pay")
+	reverts   = auction.Refuse(auction.SimulationFailed, "the block does not pay").Because(auction.InvalidBlock)
 	hangs     = auction.Refuse(auction.Unavailable, "the simulator gave no verdict")
 
 	flaws = []*auction.Refusal{forged, withheld, corrupt, misplaced, badProofs, reverts, hangs}

@@ -42,7 +42,7 @@ func TestSomeVoterKnowsThatItHasRefilledAWipedList(t *testing.T) {
 
 func TestTheSameFailureAfterAReinstatementIsAForfeitAgain(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		n, failure := start(t), trust.ForfeitFor(auction.Pledge{Slot: 7, Rank: auction.Rank{Builder: acme}}, "", "nonce too low")
+		n, failure := start(t), trust.ForfeitFor(auction.Pledge{Slot: 7, Rank: auction.Rank{Builder: acme}}, "", "nonce too low", auction.InvalidBlock)
 		for range 2 {
 			n.relays[0].Forfeit(failure)
 			time.Sleep(time.Second)
