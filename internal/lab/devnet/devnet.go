@@ -39,9 +39,11 @@ const crowdPerCore = 3
 
 // Options describe a devnet.
 type Options struct {
-	// BeginsIn, if set, is the slot in which a script on mainnet begins, and BeginsAt that slot's start.
+	// BeginsIn, if set, is the slot in which the script begins, and BeginsAt that slot's start.
 	BeginsIn auction.Slot
 	BeginsAt time.Time
+	// Genesis is for such a script that is not on mainnet.
+	Genesis  time.Time
 	Scenario *scenario.Scenario
 	Seed     uint64
 	// Binary is the tollgate executable that runs the relays.
@@ -57,7 +59,9 @@ type Options struct {
 	// waits for its deposit, and no relay is ready until then.
 	BuilderKey  *eth.SecretKey
 	Undeposited bool
-	Recorder    *history.Recorder
+	// Unready has Start return as soon as the relays run, for a test that must do more before they can serve.
+	Unready  bool
+	Recorder *history.Recorder
 	// Out takes progress messages, from any goroutine.
 	Out io.Writer
 }
@@ -216,7 +220,7 @@ func (d *Devnet) Start() error {
 	if err := d.startChain(cmp.Or(d.BeginsAt, time.Now().Add(d.startupTime()))); err != nil {
 		return d.explain(err)
 	}
-	if err := d.relays.start(); err != nil || d.Undeposited {
+	if err := d.relays.start(); err != nil || d.Undeposited || d.Unready {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(d.alive, d.startupTime()+readyLimit)

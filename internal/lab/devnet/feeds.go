@@ -107,7 +107,7 @@ func (d *Devnet) startChain(genesis time.Time) (err error) {
 }
 
 func (d *Devnet) startScript(genesis time.Time) (err error) {
-	if d.Plan, err = chain.NewPlan(d.Scenario.Chain, d.Seed, genesis); err != nil {
+	if d.Plan, err = chain.NewPlanFrom(d.Scenario.Chain, d.Seed, cmp.Or(d.Genesis, genesis), genesis); err != nil {
 		return err
 	}
 	d.Plan.SetBuilder(d.BuilderKey.Public(), !d.Undeposited)
