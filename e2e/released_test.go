@@ -182,7 +182,7 @@ func (n *network) answers(t *testing.T, relay int) map[string]any {
 	note("the list of addresses", n.insist(t, relay, builderapi.DisallowPath, jsonType, nil))
 	note("builders", n.admin(t, relay, "localhost:1", "/builders"))
 	s := n.awaitStatus(t, relay, isSettled)
-	said["roster"], said["the stake's takings"], said["the stake's missed slot"] = s.Roster.Fingerprint.String(), fmt.Sprint(s.Stake.Takings), fmt.Sprint(s.Stake.Missed)
+	said["roster"], said["the stake's missed slot"] = s.Roster.Fingerprint.String(), fmt.Sprint(s.Stake.Missed)
 	return said
 }
 

@@ -21,6 +21,7 @@ type commands struct {
 	Found             foundCmd             `cmd:"" help:"Start a new network, once all of its voters are running."`
 	Recover           recoverCmd           `cmd:"" help:"Let voters with empty or restored disks go on without voters that are gone."`
 	Backup            backupCmd            `cmd:"" help:"Copy the data folder of a relay while it runs."`
+	ChangeOver        changeOverCmd        `cmd:"" help:"Wait for the moment to restart a relay of v0.6.0 or v0.6.1 on this release."`
 	Keys              keysCmd              `cmd:"" help:"Make a relay's keys, and print their public half."`
 	BuilderKey        builderKeyCmd        `cmd:"" help:"Make the key with which the network bids from Gloas on."`
 	BuilderDeposit    builderDepositCmd    `cmd:"" help:"Sign the deposit for that key, and print the transaction to send."`

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -172,12 +171,11 @@ func stallOfBeatenBids(t *testing.T, dialer builder.Dialer) (breach error) {
 	return breach
 }
 
-func TestBeatenBidsDoNotMakeARelayLookStalledToAnEarlierGateway(t *testing.T) {
+func TestBeatenBidsDoNotMakeARelayLookStalledToAClientThatFindsRoots(t *testing.T) {
 	findsRoots := builder.Dialer{FindRoot: func(_ string, _ func() ([]builder.Piece, error), roots []builder.Hash) (builder.Hash, error) {
 		return roots[0], nil
 	}}
 	require.NoError(t, stallOfBeatenBids(t, findsRoots))
-	knownbug.Expect(t, "L19", stallOfBeatenBids(t, builder.Dialer{}))
 }
 
 type overheard struct {

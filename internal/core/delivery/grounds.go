@@ -41,7 +41,7 @@ func (p Payment) WhyNot() *auction.Refusal {
 
 // WhyNotSell is what a proposer is told whose winner may not be sold.
 func (g Grounds) WhyNotSell(bid *auction.Bid) *auction.Refusal {
-	if bid.Pledged && g.Payment.Staked { // v0.6.0 pledges these
+	if bid.Pledged && g.Payment.Staked { // only in a checkpoint of v0.6.0's
 		return unsimulated
 	}
 	suspect := g.LastSlot.Bars(bid.Key, bid.Rank.Builder)

@@ -35,7 +35,7 @@ func (s *Suspicion) Bars(key auction.Key, builder auction.PublicKey) *auction.Re
 // finding is the record of a notice for the slot after a suspect's. Notices reach the
 // relays of the next roster, which know nothing of the last one's claims.
 type finding struct {
-	// Kind is none of the preferences', so v0.6.0 only passes the notice on.
+	// Kind is none of the preferences', whose notices share the board.
 	Kind    byte
 	Cleared bool
 	message.Suspect

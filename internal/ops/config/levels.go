@@ -16,6 +16,7 @@ func (r *Relay) Offers() level.Range {
 }
 
 func (r *Relay) validateLevels(f *tomlfile.File) {
-	f.Require(r.MaxLevel == 0 || r.MaxLevel >= level.Supported().Oldest, "max_level", "is too low: this release works at level %v", level.Supported())
+	f.Require(r.MaxLevel == 0 || r.MaxLevel >= level.Oldest, "max_level",
+		"is %d, to keep the way back to an earlier release open, and this one has none: it works only at level %v. Remove the line, and follow docs/upgrades.md", r.MaxLevel, level.Supported())
 	f.Require(r.PretendLevel == 0 || r.FaultInjection, "pretend_level", "is only for test networks, and needs fault_injection")
 }

@@ -14,15 +14,18 @@ import (
 )
 
 // A store's format and chain are kept in the names of empty files, where they cannot be torn.
-const formatMarker = "format-4"
+const formatMarker = "format-5"
 
 // olderMarkers are for stores that open as they are. Format 1 has no open packs and no staged bids,
 // and in both a bid's ID names only its trace. Their releases could not read a bid whose ID names its root too.
 // Format 3's releases could not read a bid in the common layout of Gloas, or a trustless one.
-var olderMarkers = []string{"format-1", "format-2", indexedMarker}
+// Format 4 differs only in its name. The store is opened first, so the new name keeps v0.6.0 and v0.6.1 from the rest of the data folder.
+var olderMarkers = []string{"format-1", "format-2", "format-3", "format-4"}
 
-// indexedMarker is the first format in which a missing index means a loss.
-const indexedMarker = "format-3"
+// hadIndex reports whether the names in a folder show a format in which a missing index means a loss.
+func hadIndex(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "format-") && name >= "format-3" })
+}
 
 func chainMarker(network [32]byte) string { return "chain-" + hex.EncodeToString(network[:8]) }
 

@@ -17,11 +17,11 @@ import (
 func TestAnOpenThatIsRefusedChangesNothingUnderARunningRelay(t *testing.T) {
 	files := vfs.NewMem()
 	storetest.Open(t, store.Options{FS: files})
-	require.NoError(t, files.Rename(storetest.Dir+"/format-4", storetest.Dir+"/format-2"))
+	require.NoError(t, files.Rename(storetest.Dir+"/format-5", storetest.Dir+"/format-2"))
 	_, err := store.Open(storetest.Dir, store.Options{FS: files})
 	require.ErrorContains(t, err, "is another relay using it?")
 	assert.Len(t, filesOf(t, files, "format-2"), 1)
-	assert.Empty(t, filesOf(t, files, "format-4"))
+	assert.Empty(t, filesOf(t, files, "format-5"))
 }
 
 func TestADiskThatTakesNoWritesIsNotTakenForAnotherRelay(t *testing.T) {

@@ -112,23 +112,16 @@ func TestAStartWithNoRoomDeletesOldPacksThatWereStillOpen(t *testing.T) {
 	requireHeld(t, storetest.Open(t, store.Options{FS: disk, KeepFrom: 8}), kept)
 }
 
+// A folder may have gone back from v0.6.1 to v0.6.0, which seals packs and leaves their ends as they were.
 func TestARunOfV060IsNotTakenForALoss(t *testing.T) {
-	for _, killed := range []bool{false, true} {
-		disk := vfs.NewCrashableMem()
-		s := storetest.Open(t, store.Options{FS: disk})
-		if put(t, s, storetest.NewBuilder(1).Block(7)); !killed {
-			require.NoError(t, s.Close())
-		}
-		disk = disk.CrashClone(vfs.CrashCloneCfg{})
-		ends, err := disk.Open(storetest.Dir + "/ends")
-		require.NoError(t, err)
-		left, err := io.ReadAll(ends)
-		require.NoError(t, errors.Join(err, ends.Close()))
-		if s = storetest.Open(t, store.Options{FS: disk}); !killed {
-			require.NoError(t, s.DeleteBefore(8))
-		}
-		require.NoError(t, s.Close())
-		harmFiles(t, disk, "/ends", func([]byte) []byte { return left })
-		require.Zero(t, storetest.Open(t, store.Options{FS: disk}).WholeFrom())
-	}
+	disk := vfs.NewCrashableMem()
+	put(t, storetest.Open(t, store.Options{FS: disk}), storetest.NewBuilder(1).Block(7))
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	ends, err := disk.Open(storetest.Dir + "/ends")
+	require.NoError(t, err)
+	left, err := io.ReadAll(ends)
+	require.NoError(t, errors.Join(err, ends.Close()))
+	require.NoError(t, storetest.Open(t, store.Options{FS: disk}).Close())
+	harmFiles(t, disk, "/ends", func([]byte) []byte { return left })
+	require.Zero(t, storetest.Open(t, store.Options{FS: disk}).WholeFrom())
 }

@@ -147,8 +147,7 @@ func (s *Store) prepare(options Options) error {
 	s.whole.read(names)
 	s.unchecked.Store(slices.Contains(names, uncheckedMarker))
 	// Only the index knows what the sealed packs hold.
-	hadIndex := slices.Contains(names, formatMarker) || slices.Contains(names, indexedMarker)
-	if index, err := pebble.Peek(s.files.indexDir(), s.files.FS); hadIndex && (errors.Is(err, fs.ErrNotExist) || err == nil && !index.Exists) {
+	if index, err := pebble.Peek(s.files.indexDir(), s.files.FS); hadIndex(names) && (errors.Is(err, fs.ErrNotExist) || err == nil && !index.Exists) {
 		if err := s.SetWholeFrom(refilling); err != nil {
 			return err
 		}
@@ -183,7 +182,7 @@ func (s *Store) checkpointLoop(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
-			_ = s.lastCheckpoint()
+			_ = s.checkpoint()
 			return
 		case <-s.written:
 			if wait.For(ctx, checkpointDelay) {
@@ -191,18 +190,6 @@ func (s *Store) checkpointLoop(ctx context.Context) {
 			}
 		}
 	}
-}
-
-// lastCheckpoint leaves no ends, since v0.6.0 may run next, and would not keep them true.
-func (s *Store) lastCheckpoint() error {
-	s.writer <- struct{}{}
-	defer func() { <-s.writer }()
-	if err := s.checkpoint(); err != nil {
-		return err
-	}
-	return s.index.Write(func(*pebble.DB) error {
-		return s.ends.save(func(of map[uint64]uint32) { clear(of) })
-	})
 }
 
 // Close waits for the write in progress and releases the files.

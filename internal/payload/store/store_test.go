@@ -91,9 +91,9 @@ func TestBidsSurviveARestartOnRealFiles(t *testing.T) {
 func TestAnotherFormatIsRefused(t *testing.T) {
 	files := vfs.NewMem()
 	require.NoError(t, storetest.Open(t, store.Options{FS: files}).Close())
-	require.NoError(t, files.Rename(storetest.Dir+"/format-4", storetest.Dir+"/format-5"))
+	require.NoError(t, files.Rename(storetest.Dir+"/format-5", storetest.Dir+"/format-6"))
 	_, err := store.Open(storetest.Dir, store.Options{FS: files})
-	require.ErrorContains(t, err, "format-5")
+	require.ErrorContains(t, err, "format-6")
 }
 
 func TestAnotherChainIsRefused(t *testing.T) {

@@ -1,0 +1,102 @@
+package changeover
+
+import (
+	"context"
+	"errors"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
+)
+
+const slotTime = 12 * time.Second
+
+func oldRelay(up ...int) Status {
+	s := Status{Started: true}
+	s.Level.Offers = level.Range{Oldest: 6, Newest: 7}
+	for i, voters := range up {
+		s.Regions = append(s.Regions, Region{string(rune('a' + i)), 1, voters})
+	}
+	return s
+}
+
+// stopsAt begins a job as slot 100 starts, and returns when the relay would stop, by this machine's clock and from then.
+func stopsAt(t *testing.T, slot auction.Slot, drain time.Duration, says func(since time.Duration) (Status, error)) (at time.Duration, err error) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		job := Job{
+			Network: &eth.Network{GenesisTime: began.Add(-100 * slotTime), SlotDuration: slotTime}, Slot: slot, Drain: drain, Out: io.Discard,
+			Fetch: func(context.Context) (Status, error) { return says(time.Since(began)) },
+		}
+		err = job.Run(ctx)
+		at = time.Since(began) + drain
+	})
+	return at, err
+}
+
+func TestARelayStopsHalfWayThroughASlot(t *testing.T) {
+	changed, ahead, stranded := oldRelay(1, 1, 0), oldRelay(1, 1, 1), oldRelay(1, 0, 0)
+	changed.Peers, ahead.ClockAhead = []Peer{{"c", true, "the wire version is 8 there, and 7 here"}}, 3000
+	for name, c := range map[string]struct {
+		slot        auction.Slot
+		drain, want time.Duration
+		status      Status
+	}{
+		"the agreed one":            {103, time.Second, 42 * time.Second, oldRelay(1, 1, 1)},
+		"the next, if it is late":   {90, time.Second, 6 * time.Second, oldRelay(1, 1, 1)},
+		"however long it drains":    {103, 29 * time.Second, 42 * time.Second, oldRelay(1, 1, 1)},
+		"a later one, if it must":   {100, 29 * time.Second, 30 * time.Second, oldRelay(1, 1, 1)},
+		"by the voters' clocks":     {103, time.Second, 45 * time.Second, ahead},
+		"after another has changed": {103, time.Second, 42 * time.Second, changed},
+		"once the old quorum ended": {103, time.Second, 42 * time.Second, stranded},
+	} {
+		at, err := stopsAt(t, c.slot, c.drain, func(time.Duration) (Status, error) { return c.status, nil })
+		require.NoError(t, err, name)
+		require.Equal(t, c.want, at, name)
+	}
+}
+
+func TestNoRelayStopsWhileAVoterRunsNeitherRelease(t *testing.T) {
+	for _, peer := range []Peer{{}, {"c", false, "the wire version is 8 there, and 7 here"}, {"c", true, "the handshake fails"}} {
+		at, err := stopsAt(t, 101, time.Second, func(since time.Duration) (Status, error) {
+			s := oldRelay(1, 1, 1)
+			if time.Second < since && since < time.Minute {
+				s.Regions[2].VotersUp, s.Peers = 0, []Peer{peer}
+			}
+			return s, nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, 66*time.Second, at)
+	}
+}
+
+func TestAMomentThatIsMissedIsNotUsed(t *testing.T) {
+	at, err := stopsAt(t, 101, time.Second, func(since time.Duration) (Status, error) {
+		if time.Second < since && since < 2*slotTime {
+			time.Sleep(4 * time.Second)
+		}
+		return oldRelay(1, 1, 1), nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, 30*time.Second, at)
+}
+
+func TestOnlyARunningRelayOfAnEarlierReleaseIsRestarted(t *testing.T) {
+	upgraded := oldRelay(1, 1, 1)
+	upgraded.Level.Offers = level.Supported()
+	for want, s := range map[string]Status{"needs no change-over": upgraded, "still starting": {}, "interrupted": oldRelay(1, 1, 0)} {
+		_, err := stopsAt(t, 101, 0, func(time.Duration) (Status, error) { return s, nil })
+		require.ErrorContains(t, err, want)
+	}
+	_, err := stopsAt(t, 101, 0, func(time.Duration) (Status, error) { return Status{}, errors.New("refused") })
+	require.ErrorContains(t, err, "just start it")
+}
