@@ -46,7 +46,7 @@ func describePolicy(out io.Writer, r *config.Roster) {
 	lines := r.Policy().Lines()
 	switch {
 	case len(lines) == 0:
-		fmt.Fprintln(out, "It has no on-chain builder, and no close_at.")
+		fmt.Fprintln(out, "It has none of the settings that decide money, such as an on-chain builder.")
 	case r.CoversPolicy():
 		fmt.Fprintln(out, "Its fingerprint covers these settings, which decide money:")
 	default:

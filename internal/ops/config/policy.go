@@ -19,7 +19,8 @@ const PolicyFormat = 2
 
 // Policy is the part of a roster that decides money. Every relay applies the same one to a slot. It is never modified once made.
 type Policy struct {
-	CloseAt *tomlfile.Duration `toml:"close_at,omitempty"`
+	CloseAt          *tomlfile.Duration `toml:"close_at,omitempty"`
+	RequireSimulator bool               `toml:"require_simulator,omitempty"`
 	// OnChainBuilder has the members' own URLs too.
 	OnChainBuilder *OnChainBuilder `toml:"on_chain_builder,omitempty"`
 }
@@ -29,7 +30,7 @@ func (r *Roster) CoversPolicy() bool { return r.Format >= PolicyFormat }
 
 // Policy returns what the roster sets.
 func (r *Roster) Policy() *Policy {
-	p := &Policy{CloseAt: r.CloseAt}
+	p := &Policy{CloseAt: r.CloseAt, RequireSimulator: r.RequireSimulator}
 	if r.OnChainBuilder != nil {
 		p.OnChainBuilder = new(*r.OnChainBuilder)
 		urls := slices.Clone(r.OnChainBuilder.URLs)
@@ -43,8 +44,10 @@ func (r *Roster) Policy() *Policy {
 	return p
 }
 
-// SetPolicy is for a roster that does not cover its own.
-func (r *Roster) SetPolicy(p *Policy) { r.CloseAt, r.OnChainBuilder = p.CloseAt, p.OnChainBuilder }
+// SetPolicy replaces what the roster sets, and leaves its members' URLs.
+func (r *Roster) SetPolicy(p *Policy) {
+	r.CloseAt, r.RequireSimulator, r.OnChainBuilder = p.CloseAt, p.RequireSimulator, p.OnChainBuilder
+}
 
 // ParsePolicy reads what Text wrote.
 func ParsePolicy(text string) (*Policy, error) {
@@ -77,6 +80,9 @@ func (p *Policy) Settings() Terms {
 	t := Terms{}
 	if p.CloseAt != nil {
 		t["close_at"] = p.CloseAt.Duration.String()
+	}
+	if p.RequireSimulator {
+		t["require_simulator"] = "true"
 	}
 	b := p.OnChainBuilder
 	if b == nil {

@@ -32,6 +32,7 @@ var moneyEdits = map[string]func(*Roster){
 	"wallet":             func(r *Roster) { r.OnChainBuilder.Wallet[1]++ },
 	"max_stake_bid_eth":  func(r *Roster) { r.OnChainBuilder.MaxStakeBid = new(InEther(1e9)) },
 	"gossip_bids":        func(r *Roster) { r.OnChainBuilder.GossipBids = new(false) },
+	"require_simulator":  func(r *Roster) { r.RequireSimulator = true },
 	"close_at":           func(r *Roster) { r.CloseAt = &tomlfile.Duration{} },
 }
 
@@ -60,7 +61,7 @@ func TestFingerprintsNeverChange(t *testing.T) {
 	for _, edit := range moneyEdits {
 		edit(r)
 	}
-	assert.Equal(t, "ad88b455c13f9652", r.Fingerprint().String())
+	assert.Equal(t, "caf4b5dfd9eb61ad", r.Fingerprint().String())
 }
 
 func TestTheSameSettingsWrittenAnotherWayAreTheSamePolicy(t *testing.T) {

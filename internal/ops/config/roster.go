@@ -37,6 +37,8 @@ type Roster struct {
 	Regions []string `toml:"regions"`
 	// CloseAt, if set, is how long after a slot's start its auction closes.
 	CloseAt *tomlfile.Duration `toml:"close_at,omitempty"`
+	// RequireSimulator keeps a relay that has none from taking listed builders' blocks on trust.
+	RequireSimulator bool `toml:"require_simulator,omitempty"`
 	// ReplaceAfter, if set, is how long a voter may be silent before it loses its seat.
 	ReplaceAfter *tomlfile.Duration `toml:"replace_after,omitempty"`
 	// Blocked builders may never bid.

@@ -5,14 +5,15 @@ import (
 	"fmt"
 
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
 )
 
 // checkPolicy has the later checks judge what the relay will do, and not an edit that it ignores.
 func (e *exam) checkPolicy() {
 	file := e.setup.Roster
-	agreed := e.agreedPolicy()
-	if agreed == nil {
-		return
+	agreed := cmp.Or(e.agreedPolicy(), file.Policy())
+	if agreed.RequireSimulator && len(e.setup.Relay.Simulators) == 0 {
+		e.fail("settings", onchain.SimulatorRequired, "set simulators")
 	}
 	if edits := file.Policy().Contrast("in the roster file", agreed, "as agreed"); edits != "" {
 		if e.running == nil || !e.running.Problems.Has("edit_ignored") {

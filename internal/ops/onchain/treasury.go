@@ -24,6 +24,8 @@ const bookAge = time.Second
 const (
 	NoStake     = "the network bids no stake, so in Gloas proposers on default settings will take none of its bids"
 	NoSimulator = "this relay has no simulator, so it takes no bid in a network that bids stake"
+	// SimulatorRequired holds in every fork.
+	SimulatorRequired = "the roster has require_simulator, and this relay has none, so it takes no bid"
 )
 
 var (
@@ -68,7 +70,9 @@ func (t *Treasury) counted(slot auction.Slot, proposer auction.PublicKey) eth.Gw
 func (t *Treasury) Screen(trace *eth.SignedTrace) *auction.Refusal {
 	policy, agreed := t.id.Policy(trace.Slot)
 	wallet, _ := policy.Stake()
-	if !t.id.Network.InGloas(trace.Slot) || agreed && wallet == (eth.Address{}) {
+	if policy.RequireSimulator && !t.Simulated {
+		return auction.Refuse(auction.Unavailable, SimulatorRequired)
+	} else if !t.id.Network.InGloas(trace.Slot) || agreed && wallet == (eth.Address{}) {
 		return nil
 	}
 	counted := t.counted(trace.Slot, trace.Proposer)

@@ -152,6 +152,15 @@ func TestARelayWithNoSimulatorTakesNoBidWhereStakeIsBid(t *testing.T) {
 	require.ErrorContains(t, r.Screen(trusted), "no simulator")
 }
 
+func TestTheMembersMayRuleOutTrustInAnyFork(t *testing.T) {
+	r := startRelays(t, nil, nil, nil)[0]
+	r.id.Network, r.Simulated = ethtest.Network(eth.Fulu, time.Now(), 12*time.Second), false
+	require.Nil(t, r.Screen(&eth.SignedTrace{Slot: 1}))
+	policy, _ := r.id.Policy(1)
+	policy.RequireSimulator = true
+	require.ErrorContains(t, r.Screen(&eth.SignedTrace{Slot: 1}), "require_simulator")
+}
+
 func TestSettingsThatAreNotAgreedBackNoStakeAndSpoilNoAuction(t *testing.T) {
 	r := startRelays(t, missedOnce, nil, nil)[0]
 	own, _ := r.id.Policy(0)

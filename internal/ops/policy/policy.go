@@ -53,8 +53,10 @@ func (k *Keeper) In(slot auction.Slot) (_ *config.Policy, agreed bool) {
 
 // Report is what an operator should know.
 type Report struct {
-	// Settings are those of the present auction, one to a line.
+	// Settings are those of the present auction, one to a line, if they are agreed.
 	Settings []string `json:"settings,omitempty"`
+	// RequireSimulator applies even if they are not.
+	RequireSimulator bool `json:"require_simulator,omitempty"`
 	// Adopted is the text of the policy for the rosters that cover none, if there is one.
 	Adopted *string `json:"adopted,omitempty"`
 	// Unagreed says why they are only this relay's own.
@@ -72,7 +74,9 @@ func (k *Keeper) Report(slot auction.Slot) (r Report) {
 	if adopted := k.adopted.Load(); adopted != nil {
 		r.Adopted = new(adopted.Text())
 	}
-	r.Settings = p.Lines()
+	if r.RequireSimulator = p.RequireSimulator; agreed {
+		r.Settings = p.Lines()
+	}
 	file := k.file.Load()
 	if newest, inHand := k.Rosters().PolicyIn(directory.LastSlot); inHand && (file.Version == newest.Roster.Version || !file.CoversPolicy() && !newest.Roster.CoversPolicy()) {
 		last, _ := k.In(directory.LastSlot)

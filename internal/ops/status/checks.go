@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
+	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
 )
 
 const (
@@ -193,7 +194,9 @@ func (f facts) simulatorDown(found report) {
 }
 
 func (f facts) nobodyMayBid(found report) {
-	if f.refusal == nil && len(f.Simulators) == 0 && f.Builders.Listed == 0 {
+	if len(f.Simulators) == 0 && f.Agreed.RequireSimulator {
+		found("", []Job{TakeBids}, onchain.SimulatorRequired)
+	} else if f.refusal == nil && len(f.Simulators) == 0 && f.Builders.Listed == 0 {
 		found("", []Job{TakeBids}, "there is no block simulator and no builder is listed, so nobody may bid")
 	}
 }
