@@ -48,6 +48,8 @@ type Options struct {
 	Seed     uint64
 	// Binary is the tollgate executable that runs the relays.
 	Binary string
+	// NextBinary is the one that they change over to, unless that is this program.
+	NextBinary string
 	// Dir is an empty folder for the relays' files.
 	Dir string
 	// Beacon is an outside beacon node, to use in place of the scripted chain.
@@ -85,7 +87,10 @@ type Devnet struct {
 	engine *engine.Engine
 	// upgrading keeps one change of release from overtaking another.
 	upgrading sync.Mutex
-	faultIDs  atomic.Int64
+	// changedOver have left an earlier release, and parted ends the record of their parting from the rest.
+	changedOver group
+	parted      Heal
+	faultIDs    atomic.Int64
 	// first is the first slot for the load, once started.
 	first auction.Slot
 

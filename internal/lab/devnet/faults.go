@@ -36,6 +36,8 @@ func (d *Devnet) breakWith(ctx context.Context, f *scenario.Fault, c cast) (Heal
 		return d.stop(history.Corrupt, relays, syscall.SIGKILL, func(r *Relay) error { return damagePayloads(r.process.dataPath()) })
 	case scenario.Restart:
 		return d.rollingRestart(ctx, relays, f.Level)
+	case scenario.ChangeOver:
+		return d.changeOver(ctx, relays)
 	case scenario.Rollback:
 		return d.rollBack(relays)
 	case scenario.Freeze:
@@ -72,7 +74,7 @@ func describe(f *scenario.Fault, relays group) string {
 	if f.For.Duration != 0 && f.Kind != scenario.Restart {
 		text += fmt.Sprintf(" for %s", f.For)
 	}
-	if f.Level != 0 {
+	if f.Kind == scenario.Restart && f.Level != 0 {
 		text += fmt.Sprintf(", to offer level %d", f.Level)
 	}
 	if f.On != "" {

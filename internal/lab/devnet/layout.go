@@ -59,16 +59,20 @@ func writeNetwork(root string, s *scenario.Scenario, sites []site, options *Opti
 			r.FirstLevel = min(r.FirstLevel, f.Level)
 		}
 	}
-	if r.FirstLevel < level.Newest { // the release that founds it knows no formats
+	founded := r.FirstLevel
+	if founded < level.Oldest { // the release that founds it knows no formats
 		r.Format = 0
+	}
+	if founded == level.Unnamed {
+		r.FirstLevel = 0
 	}
 	if s.Chain.HasGloas() {
 		r.OnChainBuilder = onChainBuilder(s.Chain, options)
 	}
 	for _, site := range sites {
 		keys := config.NewKeys(signer)
-		if r.FirstLevel < level.Newest {
-			site.settings.MaxLevel = r.FirstLevel
+		if founded < level.Newest {
+			site.settings.MaxLevel = founded
 		}
 		if err := site.write(keys, options.BuilderKey); err != nil {
 			return nil, err

@@ -33,6 +33,7 @@ type Fault struct {
 	InTurn bool `toml:"in_turn"`
 
 	// Level, if set, is the highest that relays offer after a Restart, as if they ran another release.
+	// For a ChangeOver it is the one that they leave.
 	Level level.Level `toml:"level,omitempty"`
 
 	// By is the offset of a clock, or the delay that a disk or a link adds.
@@ -61,6 +62,8 @@ const (
 	Kill Kind = "kill"
 	// Restart stops and starts relays gracefully, one after another.
 	Restart Kind = "restart"
+	// ChangeOver takes relays from an earlier release to this one. It needs that release's program, so it is not among Kinds.
+	ChangeOver Kind = "change_over"
 	// Freeze suspends relays.
 	Freeze Kind = "freeze"
 	// Starve leaves relays a quarter of their CPU, in short turns.
@@ -126,7 +129,12 @@ const (
 )
 
 func (f *Fault) validate(files tomlfile.Layers, prefix string, network *Network) {
-	requireKind(files, prefix+"kind", f.Kind)
+	if f.Kind == ChangeOver {
+		files.Require(level.Unnamed <= f.Level && f.Level < level.Oldest, prefix+"level", "must be the earlier release's, from %d to %d", level.Unnamed, level.Oldest-1)
+	} else {
+		requireKind(files, prefix+"kind", f.Kind)
+		files.Require(f.Level == 0 || f.Kind == Restart && f.Level >= level.Oldest, prefix+"level", "needs kind = %q, and is at least %d", Restart, level.Oldest)
+	}
 	files.Require(f.Slot > 0, prefix+"slot", "missing: name a slot, from 1")
 	files.Require(f.On == "" || f.On == OnHeader || f.On == OnAck, prefix+"on", "must be %q or %q", OnHeader, OnAck)
 	files.Require(f.For.Duration >= 0, prefix+"for", "must not be negative")
@@ -141,7 +149,6 @@ func (f *Fault) validate(files tomlfile.Layers, prefix string, network *Network)
 	files.Require(f.By.Duration != 0 || f.Kind != ClockOffset && f.Kind != SlowDisk, prefix+"by", `missing: write a time, like "500ms"`)
 	files.Require(f.By.Duration >= 0 || f.Kind == ClockOffset, prefix+"by", "must not be negative")
 	files.Require(f.Mbit >= 0, prefix+"mbit", "must not be negative")
-	files.Require(f.Level == 0 || f.Kind == Restart && f.Level >= level.Oldest, prefix+"level", "needs kind = %q, and is at least %d", Restart, level.Oldest)
 	requireShare(files, prefix+"loss", f.Loss)
 }
 
