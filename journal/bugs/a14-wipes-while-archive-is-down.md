@@ -25,3 +25,5 @@ With two of three voters on v0.6.0 and the archive down, wipes in turn lost 18 o
 A tester then lost 4 of 6: v0.6.0 also declines the slot at which it waits itself, and the first rule took that for skew. `REPAIR` now also counts such voters getting no further for two slots.
 
 **What is left.** Those bids stay short of copies until the archive is back or the voters are upgraded. `TestABidThatWaitsIsRepairedBesideVotersOfV060` is expected to fail.
+
+**Ended** with level 6, which no relay speaks any more: see [one protocol](../one-protocol.md). The code that worked around v0.6.0 and its tests are deleted.

@@ -21,3 +21,5 @@ For 2 s after its start a relay also believes in no later file while the other v
 **Tests.** `TestAKeptFolderAndAWipedVoterBringNoHandoverBack` and `TestNobodyFollowsAWipedVoterThatHeardOnlyAKeptFolder` each catch a mutant. The tester's `kept-folder-wipe` passes on running relays.
 
 **Cost.** A relay that has missed a new file may learn of it up to 2 s later, if most of its old roster's other voters are gone.
+
+**The rest ended** with level 6, at which a voter could not say that it had no vote: see [one protocol](../one-protocol.md).
