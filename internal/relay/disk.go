@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/ops/backup"
 )
@@ -57,6 +58,10 @@ func (r *Relay) lookUp(lookup delivery.Lookup) {
 		return
 	}
 	delivered, _ := r.ledger.DeliveredID(lookup.Slot, lookup.BlockHash, valid...) // if this record fails, other voters have it
+	lookup.Settled = r.ledger.Settled(lookup.Slot, lookup.BlockHash)
+	if at := r.store.WholeFrom(); at != repair.Refilling && !r.store.Unchecked() {
+		lookup.RefilledAt = &at
+	}
 	r.driver.step(node.LookedUp{Lookup: lookup, OnDisk: valid, Staged: staged, Delivered: delivered})
 }
 

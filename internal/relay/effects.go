@@ -70,10 +70,6 @@ func (r *Relay) perform(effect host.Effect) {
 		go r.examine(e)
 	case delivery.Keep:
 		go r.keepSale(e)
-	case delivery.Recall:
-		r.recall(e)
-	case delivery.PerhapsDelivered:
-		go r.recordPerhaps(e)
 	case delivery.Pin:
 		r.payloads.Soon(func(c *courier.Courier) { c.Pin(e.Bid.Ref()) })
 		go r.contentsOf(e.Block, e.Bid)
@@ -111,7 +107,6 @@ func (r *Relay) perform(effect host.Effect) {
 		r.verdicts.Vacated(e.Key)
 	case delivery.Delivered:
 		go r.recordDelivery(e)
-		r.log.Info("block published", "slot", e.Bid.Key.Slot, "block", e.Bid.Rank.BlockHash.String(), "wei", e.Bid.Rank.Value.String(), "inferred", e.Inferred)
 	case delivery.InvalidPayload:
 		go r.suspendBuilder(e.Bid.Rank.Builder, e.Bid.Key.Slot, e.Detail)
 	case window.Forget:

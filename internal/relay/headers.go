@@ -52,7 +52,6 @@ func (r *Relay) header(ctx context.Context, q headers.Query) (*eth.SignedBuilder
 	if h := &r.headers; h.lastServed.Load() != bid { // for the record, should its block be bid again
 		r.driver.serving(bid)
 		h.lastServed.Store(bid)
-		go r.ledger.Served(bid)
 	}
 	return header, nil
 }

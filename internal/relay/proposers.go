@@ -46,16 +46,11 @@ func (r *Relay) Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool
 	deliver := func(request host.RequestID) node.Event {
 		return node.Deliver{Request: request, Block: signed, Reveal: reveal, Transit: transit}
 	}
-	var answer host.Answer
-	var p payload.Payload
-	if reveal {
-		answer, p, err = r.askForPayload(ctx, deliver)
-	} else {
-		answer, err = r.driver.ask(ctx, deliver)
+	if !reveal {
+		_, err = r.driver.ask(ctx, deliver)
+		return nil, err
 	}
-	if err == nil && answer.Bid != nil && !answer.Unexecuted {
-		r.awaitNotice(ctx, answer.Bid, start.Add(-transit))
-	}
+	_, p, err := r.askForPayload(ctx, deliver)
 	return p, err
 }
 
@@ -100,9 +95,6 @@ func (r *Relay) publish(job delivery.Publish) {
 	}
 	start := time.Now()
 	verdict, detail := r.tryPublish(job)
-	if verdict == auction.Broadcast {
-		go r.noticePublished(context.Background(), job.Bid)
-	}
 	r.slots.Published(job.Bid, time.Since(start), verdict, detail)
 	r.driver.step(node.Published{Publish: job, Verdict: verdict, Detail: detail})
 	if !verdict.IsPublic() {

@@ -9,7 +9,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/live"
@@ -102,27 +101,6 @@ func (r *Relay) untilLull() time.Duration { return r.timetable.UntilLull(r.now()
 func (r *Relay) awaitLull(ctx context.Context) {
 	if left := r.untilLull(); left > 0 {
 		wait.For(ctx, left)
-	}
-}
-
-// recordDelivery is called both where the proposer asked and where the block was
-// published, so that the record outlives either relay.
-func (r *Relay) recordDelivery(e delivery.Delivered) {
-	var err error
-	switch {
-	case e.TraceOnly:
-		err = r.ledger.EstimateTrace(e.Bid, e.Contested)
-	case e.Contested:
-		err = r.ledger.Contest(e.Bid)
-	case e.Doubtful:
-		err = r.ledger.Estimate(e.Bid)
-	case e.Inferred:
-		err = r.ledger.Infer(e.Bid)
-	default:
-		err = r.ledger.Deliver(e.Bid)
-	}
-	if err != nil {
-		r.log.Warn("could not record a delivered block yet", "slot", e.Bid.Key.Slot, "error", err)
 	}
 }
 

@@ -31,7 +31,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 	if err != nil {
 		return nil, false, err
 	}
-	if err := errors.Join(r.checkFounding(found.Voted), r.keepForgotten(found)); err != nil {
+	if err := r.checkFounding(found.Voted); err != nil {
 		return nil, false, errors.Join(err, dir.Close())
 	}
 	r.dataDir, r.tables.Doubted = dir, dir.TablesDoubted()

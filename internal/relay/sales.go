@@ -2,13 +2,11 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"path/filepath"
 
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
-	"github.com/tollgate-relay/tollgate/internal/records/datadir"
+	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 	"github.com/tollgate-relay/tollgate/internal/records/sales"
 )
 
@@ -17,42 +15,32 @@ func (r *Relay) sales() sales.Folder {
 }
 
 func (r *Relay) keepSale(e delivery.Keep) {
-	if e.NoLonger {
-		r.sales().Drop(e.Sale)
-	} else if err := r.sales().Keep(e.Sale); err != nil {
-		r.log.Warn("could not store a claim", "slot", e.Sale.Key.Slot, "error", err)
+	err := r.faults.disk()
+	if err == nil {
+		err = r.sales().Keep(e.KeptSale)
 	}
+	if err != nil {
+		r.log.Warn("could not store a claim", "slot", e.Key.Slot, "error", err)
+	}
+	r.driver.step(node.SaleSynced{Keep: e, Synced: err == nil})
 }
 
-// keepForgotten comes before this run's first checkpoint, which would hide the loss of the last.
-func (r *Relay) keepForgotten(found datadir.Contents) (err error) {
-	if found.Checkpoint != nil || len(found.Records) == 0 {
-		return nil
-	}
-	var last auction.Slot
-	for _, record := range found.Records {
-		last = max(last, record.Recovery.Slot)
-	}
-	for _, sale := range delivery.Forgotten(last) {
-		err = errors.Join(err, r.sales().Keep(sale))
-	}
-	return err
-}
-
-func (r *Relay) recall(e delivery.Recall) {
-	r.beacon.Recall(e.Slot, func(blockHash auction.Hash) { r.driver.step(node.Recalled{Slot: e.Slot, BlockHash: blockHash}) })
-}
-
-func (r *Relay) recordPerhaps(e delivery.PerhapsDelivered) {
-	if err := r.ledger.Suppose(e.Bid, e.Contested); err != nil {
-		r.log.Warn("could not record a delivered block yet", "slot", e.Bid.Key.Slot, "error", err)
-	}
-}
-
+// recallSales takes back the sales of earlier runs that are still owed a row.
 func (r *Relay) recallSales(context.Context) {
+	if err := r.sales().Prepare(); err != nil {
+		r.log.Warn("could not make room for claims; the first sale tries again", "error", err)
+	}
 	for _, sale := range r.sales().All() {
-		if id, _ := r.ledger.DeliveredID(sale.Key.Slot, sale.BlockHash); id == (auction.Hash{}) { // the voters are asked too
+		if !r.ledger.Settled(sale.Key.Slot, sale.BlockHash) {
 			r.driver.step(node.Kept{Sale: sale})
 		}
+	}
+}
+
+// recordDelivery is called both where the proposer asked and where the block was published, so that the row outlives either relay.
+func (r *Relay) recordDelivery(e delivery.Delivered) {
+	r.log.Info("block published", "slot", e.Bid.Key.Slot, "block", e.Bid.Rank.BlockHash.String(), "wei", e.Value.String(), "inferred", !e.Sure)
+	if err := r.ledger.Sold(ledger.Sale{Bid: e.Bid, Value: e.Value, Sure: e.Sure, TraceOnly: e.TraceOnly}); err != nil {
+		r.log.Warn("could not record a delivered block yet", "slot", e.Bid.Key.Slot, "error", err)
 	}
 }

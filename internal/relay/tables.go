@@ -1,19 +1,13 @@
 package relay
 
 import (
-	"context"
 	"fmt"
 	"strings"
-	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
-
-// noticeBy is how long after a signed block was sent its answer may wait for the ledger.
-const noticeBy = 500 * time.Millisecond
 
 // shareTables moves the tables to a roster as soon as it is sure to take over, which is before its first slot.
 // The old quorum is there to hand them on just then, and confirms nothing afterwards that the new one could miss.
@@ -74,18 +68,4 @@ func (r *Relay) passOnHandover(l *membership.Epochs) {
 	if file := l.Awaited(); file != nil {
 		r.tables.SetAwaited(file.Fingerprint)
 	}
-}
-
-// noticePublished tells a quorum that a block was published, so that its row outlives this relay.
-func (r *Relay) noticePublished(ctx context.Context, bid *auction.Bid) {
-	if err := r.ledger.Notice(ctx, bid); err != nil {
-		r.log.Debug("no quorum has heard of a published block yet", "slot", bid.Key.Slot, "error", err)
-	}
-}
-
-// awaitNotice holds a proposer's answer until a quorum has the notice, as long as the answer can still be in time.
-func (r *Relay) awaitNotice(ctx context.Context, bid *auction.Bid, sent time.Time) {
-	ctx, cancel := context.WithDeadline(ctx, sent.Add(noticeBy))
-	defer cancel()
-	r.noticePublished(ctx, bid)
 }

@@ -36,8 +36,8 @@ func (b *SignedBlock) turn() turn { return turn{b.Key.Slot, b.Proposer} }
 // quorums share a voter, so at most one block gets a quorum. Only that one
 // can be published, and the news that it has been replaces the set.
 //
-// Claims are not synced to disk. A restarted voter would not trust its disk
-// anyway: it learns them from a quorum, or never votes in that slot again.
+// A restarted voter does not trust its disk for that: it learns claims from
+// a quorum, or never votes in that slot again. Only rows need the disk (keep.go).
 type claim struct {
 	// roots stops growing at two, since a third could change nothing.
 	roots                         []auction.Hash
@@ -173,7 +173,7 @@ func (d *Deliverer) onClaim(from host.Route, m *message.Claim) {
 	if d.claimOf(t).has(m.Root) {
 		d.addSales(d.editClaim(t), m.Sale)
 	}
-	d.Send(from, &message.ClaimVote{Asked: m.Asked, Claimed: d.describeClaim(t), Pledges: m.Pledges})
+	d.Send(from, &message.ClaimVote{Asked: m.Asked, Claimed: d.describeClaim(t), Pledges: m.Pledges, Kept: d.keepFor(from, m)})
 }
 
 // ballot gathers a quorum's votes for one block.
@@ -185,6 +185,9 @@ type ballot struct {
 	votes     host.Votes
 	rounds    int
 	nextRound time.Duration
+	// keptBy have the sale on disk. A quorum of them is awaited until keepBy.
+	keptBy []roster.RelayID
+	keepBy time.Duration
 
 	won     bool
 	refusal *auction.Refusal
@@ -192,7 +195,7 @@ type ballot struct {
 
 func (d *Deliverer) newBallot(b SignedBlock) ballot {
 	late := d.NetworkTime > d.lateAt(b.Key.Slot) && !d.isSupported(&b) && !d.claimOf(b.turn()).has(b.Root)
-	return ballot{late: late, votes: host.Votes{}, nextRound: d.Now}
+	return ballot{late: late, votes: host.Votes{}, nextRound: d.Now, keepBy: d.keepBy(b.Key.Slot)}
 }
 
 // claimSlot asks for votes until the block has won the slot or lost it.
@@ -201,7 +204,7 @@ func (d *Deliverer) claimSlot(b *block) (won bool, lost *auction.Refusal) {
 	if b.publication.rounds == 0 {
 		v.name(d.pledges(b), d.Now)
 	}
-	if v.won = v.won || d.claimOf(b.turn()).isPublished(b.Root); v.won {
+	if v.won = v.won || d.claimOf(b.turn()).isPublished(b.Root) || d.hasWon(v); v.won {
 		return true, nil
 	}
 	if v.late && d.isSupported(&b.SignedBlock) {
@@ -209,7 +212,8 @@ func (d *Deliverer) claimSlot(b *block) (won bool, lost *auction.Refusal) {
 	}
 	if v.refusal == nil && (v.late || d.mayClaim(b)) && d.Due(v.nextRound) {
 		claim := &message.Claim{Asked: d.Stamp(), Slot: b.Key.Slot, Proposer: b.Proposer, Root: b.Root, Probe: v.late, Sale: b.sale(), Pledges: v.pledges}
-		d.Canvass(claim, v.votes.Unexpired(d.Now), v.rounds > 1)
+		voted := v.votes.Unexpired(d.Now)
+		d.Canvass(claim, func(id roster.RelayID) bool { return voted(id) && (v.late || v.keeps(id)) }, v.rounds > 1)
 		v.rounds, v.nextRound = v.rounds+1, d.After(claimRetry+d.Peers.Queueing())
 	}
 	if slot := b.Key.Slot; v.late && v.refusal != equivocation && d.awaitsEnvelope(slot) {
@@ -251,6 +255,13 @@ func (d *Deliverer) countVote(b *block, from roster.RelayID, vote *message.Claim
 		if includes(vote.Pledges, v.pledges) {
 			v.votes.Add(from, vote.Asked)
 		}
-		v.won = d.Roster.IsQuorum(v.votes.Unexpired(d.Now))
+		if vote.Kept && !v.keeps(from) {
+			v.keptBy = append(v.keptBy, from)
+		}
+		v.won = d.hasWon(v)
 	}
+}
+
+func (d *Deliverer) hasWon(v *ballot) bool {
+	return !v.late && d.Roster.IsQuorum(v.votes.Unexpired(d.Now)) && d.isKept(v)
 }

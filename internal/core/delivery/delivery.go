@@ -1,14 +1,15 @@
 // Package delivery turns a proposer's signed block into a published one, and reads saved bids back.
 //
 // A signed block (block.go) goes through five steps. Its bid is located (locate.go). The slot is
-// claimed from a quorum (claim.go) while the payload is fetched (fetch.go). Beacon nodes publish
-// the block (publish.go, submit.go, spread.go). The proposer is answered, and the bid recorded (record.go, offers.go, absent.go, sale.go).
+// claimed from a quorum (claim.go, keep.go) while the payload is fetched (fetch.go). Beacon nodes publish
+// the block (publish.go, submit.go, spread.go). The proposer is answered, and the bid recorded (record.go, offers.go, sale.go).
 // From Gloas on a beacon node must hold the block before it is claimed (vet.go), and it may also be found
 // on the chain (watch.go). How late a block came limits what is done for it (deadline.go).
 // A payload that no node imports gets no record, and costs its builder (trial.go, suspect.go).
 package delivery
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -45,12 +46,10 @@ type Deliverer struct {
 	startedAt, nextLook time.Duration
 	// Lodged, if set, says whether a bid can have stood on collateral.
 	Lodged func(*auction.Rank) trust.Lodging
+	// firstOnSale is the slot that was on sale when this run first heard from a beacon node.
+	firstOnSale *auction.Slot
 
 	slots map[auction.Slot]*slotState
-	// recalled outlasts the window, as a recording may.
-	recalled map[blockName]recall
-	// answered has when each run of a peer last had a pull answered.
-	answered map[run]time.Duration
 
 	blocks      []*block
 	readBacks   []*readBack
@@ -65,6 +64,8 @@ type slotState struct {
 	claims map[auction.PublicKey]*claim
 	// announcements are for the marked bids that this relay is to serve, by ID.
 	announcements map[auction.Hash]*announcement
+	// accounts are by block hash.
+	accounts map[auction.Hash]*account
 	// sightings are the blocks that this relay's beacon nodes have had.
 	sightings []Sighting
 }
@@ -73,7 +74,7 @@ type slotState struct {
 func New(h *host.Host, w *window.Window, node Node) *Deliverer {
 	return &Deliverer{
 		Host: h, window: w, node: node, startedAt: h.Now,
-		slots: map[auction.Slot]*slotState{}, recalled: map[blockName]recall{}, answered: map[run]time.Duration{},
+		slots: map[auction.Slot]*slotState{},
 	}
 }
 
@@ -81,7 +82,7 @@ func New(h *host.Host, w *window.Window, node Node) *Deliverer {
 func (d *Deliverer) slot(slot auction.Slot) *slotState {
 	s := d.slots[slot]
 	if s == nil {
-		s = &slotState{claims: map[auction.PublicKey]*claim{}, announcements: map[auction.Hash]*announcement{}}
+		s = &slotState{claims: map[auction.PublicKey]*claim{}, announcements: map[auction.Hash]*announcement{}, accounts: map[auction.Hash]*account{}}
 		if slot >= d.window.Oldest() {
 			d.slots[slot] = s
 		}
@@ -93,8 +94,10 @@ func (d *Deliverer) slot(slot auction.Slot) *slotState {
 func (d *Deliverer) Forget() {
 	d.keepUnrecorded()
 	maps.DeleteFunc(d.slots, func(slot auction.Slot, _ *slotState) bool { return slot < d.window.Oldest() })
-	d.forgetHistory()
 }
+
+// HeardChain takes a beacon node's word on which slot is on sale. Only the first counts.
+func (d *Deliverer) HeardChain(onSale auction.Slot) { d.firstOnSale = cmp.Or(d.firstOnSale, &onSale) }
 
 // Tasks counts the work in hand.
 func (d *Deliverer) Tasks() int {

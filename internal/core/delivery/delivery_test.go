@@ -25,6 +25,16 @@ func bidOf(wei byte) *auction.Bid {
 	return &auction.Bid{ID: auction.Hash{wei}, Key: key, Rank: auction.Rank{Value: auction.Wei(uint64(wei))}}
 }
 
+func sureOf(wei byte, root auction.Hash) Delivered {
+	return Delivered{Bid: bidOf(wei), Root: root, Value: auction.Wei(uint64(wei)), Sure: true}
+}
+
+func guessOf(wei byte, root auction.Hash) Delivered {
+	row := sureOf(wei, root)
+	row.Sure = false
+	return row
+}
+
 // soundNode may always vote.
 type soundNode struct{}
 
@@ -87,7 +97,7 @@ func (b *bench) votersHold(reply message.Located, bids ...*auction.Bid) {
 }
 
 func (b *bench) grant(signed SignedBlock) {
-	b.fromVoters(&message.ClaimVote{Asked: b.Stamp(), Claimed: message.Claimed{Slot: key.Slot, Roots: []auction.Hash{signed.Root}}})
+	b.fromVoters(&message.ClaimVote{Asked: b.Stamp(), Claimed: message.Claimed{Slot: key.Slot, Roots: []auction.Hash{signed.Root}}, Kept: true})
 }
 
 // claimAndFetch brings a signed block to the point of being published.
@@ -190,7 +200,7 @@ func TestNewsOfAPublicationOutranksAQuorumsRejection(t *testing.T) {
 	})
 	b.runFor(ms)
 	require.Equal(t, []host.Answer{{Request: 1, Bid: bidOf(1)}}, emitted[host.Answer](b))
-	require.Equal(t, []Delivered{{Bid: bidOf(1)}}, emitted[Delivered](b))
+	require.Equal(t, []Delivered{sureOf(1, job.Root)}, emitted[Delivered](b))
 }
 
 // The nodes may have been importing the block, and the relay been cut off from the news since.

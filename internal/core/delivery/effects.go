@@ -14,7 +14,19 @@ type Lookup struct {
 	Roster roster.Fingerprint
 	// Partial is for the caller to set while repair still needs a former voter of the slot.
 	Partial bool
-	asker   host.Route
+	// Settled is for the caller to set if the block has a row that no recording would better.
+	Settled bool
+	// RefilledAt is for the caller to set, unless the disk may lack bids. It is the last closed slot when the disk was made whole, or zero if it always was.
+	RefilledAt *auction.Slot
+	asker      host.Route
+}
+
+// openSlots is how many slots after the last closed one may have bids.
+const openSlots = 2
+
+// wholeDisk reports whether the disk has every copy that it took in the slot. A refill does not count: it cannot restore a bid whose holders were all wiped.
+func (l *Lookup) wholeDisk() bool {
+	return l.RefilledAt != nil && !l.Partial && (*l.RefilledAt == 0 || l.Slot-min(l.Slot, openSlots) > *l.RefilledAt)
 }
 
 // Publish asks for a signed block to be sent to this relay's beacon nodes. Published follows.
@@ -52,26 +64,14 @@ type Examine struct {
 	Root     auction.Hash
 	// Final is set as the slot ends, and from then on.
 	Final bool
+	// Late is set if the answer only decides a row, and is no testimony.
+	Late bool
 	// Roster is for the caller to note which node asked.
 	Roster roster.Fingerprint
 }
 
-// Keep asks for a sale to be written to disk, which nothing waits for. If it has no row at a later start, it is given to Kept.
-type Keep struct {
-	Sale message.Sale
-	// NoLonger asks for it to be deleted instead.
-	NoLonger bool
-}
-
-// Recall asks which payload this relay's beacon nodes have imported for a past slot. Recalled follows for each that has one.
-type Recall struct{ Slot auction.Slot }
-
-// PerhapsDelivered asks for a row that says that a bid's block is public, and that nobody knows whether this network sold it.
-type PerhapsDelivered struct {
-	Bid *auction.Bid
-	// Contested is set if the block was bid at another value too.
-	Contested bool
-}
+// Keep asks for a sale to be synced to disk. SaleSynced follows. If it has no settled row at a later start, it is given to Kept.
+type Keep struct{ KeptSale }
 
 // Followed is news of how an attempt at a block on the chain went.
 type Followed struct {
@@ -79,17 +79,14 @@ type Followed struct {
 	Refusal *auction.Refusal
 }
 
-// Delivered asks for a published block's bid to be recorded. If the block was bid several
-// times, relays may name different bids, and the lowest is the truest: see record.go.
+// Delivered asks for a published block's row: see record.go. Several relays may ask, and a sure row replaces any other.
 type Delivered struct {
-	Bid *auction.Bid
-	// Inferred is set unless the signed block can have been taken at no other value.
-	Inferred bool
-	// Contested is set if a bid of another value is known, and may have been served.
-	Contested bool
-	// Doubtful is set if a relay that is out of reach may have served a better bid, which it alone knows to be valid.
-	Doubtful bool
-	// TraceOnly is set, with Doubtful, if Bid is a staged copy whose payload may be spoilt. The row must not name its ID.
+	Bid  *auction.Bid
+	Root auction.Hash
+	// Value is what the proposer signed if Sure is set, and otherwise a guess.
+	Value auction.Value
+	Sure  bool
+	// TraceOnly is set if Bid is a staged copy, whose payload may be spoilt. The row must not name its ID.
 	TraceOnly bool
 }
 

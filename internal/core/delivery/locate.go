@@ -32,7 +32,8 @@ type search struct {
 	// confirmedAt has when each holder last said that it has a wanted bid.
 	confirmedAt map[host.Route]time.Duration
 	replies     map[roster.RelayID]*message.Located
-	repliedAt   map[roster.RelayID]time.Duration
+	// vouched are bids that were valid or pledged by a kept sale's word.
+	vouched []auction.Hash
 }
 
 // replica is a bid on one relay's disk.
@@ -45,7 +46,7 @@ func (d *Deliverer) newSearch(slot auction.Slot, blockHash auction.Hash, wants f
 	s := &search{
 		question: message.Locate{Asked: d.Stamp(), Slot: slot, BlockHash: blockHash},
 		wants:    wants, nextRound: d.Now, replies: map[roster.RelayID]*message.Located{},
-		confirmedAt: map[host.Route]time.Duration{}, repliedAt: map[roster.RelayID]time.Duration{},
+		confirmedAt: map[host.Route]time.Duration{},
 	}
 	for _, r := range d.window.RecordsOf(slot, blockHash) {
 		bid := s.add(r.Bid)
@@ -127,11 +128,13 @@ func (s *search) replied(id roster.RelayID) bool   { return s.replies[id] != nil
 func (s *search) sure(id roster.RelayID) bool      { return s.replied(id) && s.replies[id].Sure }
 func (s *search) remembers(id roster.RelayID) bool { return s.replied(id) && s.replies[id].Remembers }
 
-func (s *search) keepsNotes(id roster.RelayID) bool { return s.replied(id) && s.replies[id].KeepsNotes }
+func (s *search) keepsNotes(id roster.RelayID) bool {
+	return s.remembers(id) || s.replied(id) && s.replies[id].KeepsNotes
+}
 
-// intact reports whether a relay has lost none of the slot's copies or notes.
+// intact reports whether a voter has lost none of the slot's copies.
 func (s *search) intact(id roster.RelayID) bool {
-	return s.remembers(id) || s.sure(id) && s.keepsNotes(id)
+	return s.remembers(id) || s.sure(id) || s.replied(id) && s.replies[id].WholeDisk
 }
 
 // denies reports whether a voter is sure that it has no wanted bid, while none is known.
@@ -163,10 +166,13 @@ func (d *Deliverer) LookedUp(lookup Lookup, onDisk, staged []*auction.Bid, deliv
 	slot := lookup.Slot
 	reply := &message.Located{Locate: lookup.Locate, Delivered: delivered, Sure: d.node.Witnessed(slot), Partial: lookup.Partial}
 	reply.Direct = lookup.asker.Hop == lookup.asker.Peer
-	block := blockName{slot, lookup.BlockHash}
-	reply.Remembers, reply.Served = slot >= d.window.Oldest() && d.RanSinceOpening(slot), d.recalled[block].served
-	reply.Offers, reply.KeepsNotes = slices.Clone(d.recalled[block].offers), reply.Remembers || d.node.Vouches(slot)
-	reply.Withdrawn = d.recalled[block].withdrawn
+	reply.Boot, reply.InWindow, reply.Remembers = d.Boot, slot >= d.window.Oldest(), d.remembers(slot)
+	reply.KeepsNotes, reply.WholeDisk = d.node.Vouches(slot), lookup.wholeDisk() && !d.node.Inherited(slot)
+	reply.Settled = lookup.Settled
+	if state := d.slots[slot]; state != nil && state.accounts[lookup.BlockHash] != nil {
+		a := state.accounts[lookup.BlockHash]
+		reply.Served, reply.Accepted, reply.Offers = a.served, a.accepted, slices.Clone(a.offers)
+	}
 	for _, bid := range onDisk {
 		reply.OnDisk = append(reply.OnDisk, *bid)
 	}
@@ -177,10 +183,6 @@ func (d *Deliverer) LookedUp(lookup Lookup, onDisk, staged []*auction.Bid, deliv
 		if !slices.ContainsFunc(onDisk, func(held *auction.Bid) bool { return held.ID == r.Bid.ID }) {
 			reply.HeardOf = append(reply.HeardOf, *r.Bid)
 		}
-	}
-	// Most blocks have one bid, and need no history. A relay that has missed some of the bidding cannot tell.
-	if known := len(reply.OnDisk) + len(reply.HeardOf); known > 1 || !d.Self.Voter || !reply.Remembers {
-		reply.History = d.history(block)
 	}
 	d.Send(lookup.asker, reply)
 }
@@ -194,11 +196,6 @@ func (d *Deliverer) onLocated(from host.Route, reply *message.Located) {
 	}
 	for _, r := range d.recordings {
 		r.search.take(from, reply, d.Now)
-	}
-	for _, u := range d.unrecorded {
-		if u.search != nil {
-			u.search.take(from, reply, d.Now)
-		}
 	}
 	if s := d.slots[reply.Locate.Slot]; s != nil {
 		for _, c := range s.claims {
@@ -215,7 +212,7 @@ func (s *search) take(from host.Route, reply *message.Located, now time.Duration
 	if reply.Locate != s.question {
 		return
 	}
-	s.replies[from.Peer], s.repliedAt[from.Peer] = reply, now
+	s.replies[from.Peer] = reply
 	if reply.Direct {
 		from = host.Direct(from.Peer)
 	}
@@ -227,6 +224,9 @@ func (s *search) take(from host.Route, reply *message.Located, now time.Duration
 		s.confirm(replica{from, &reply.OnDisk[i]}, now)
 	}
 	for i := range reply.Staged {
+		if slices.Contains(s.vouched, reply.Staged[i].ID) {
+			s.add(reply.Staged[i].AsPledged(true))
+		}
 		s.confirm(replica{from, &reply.Staged[i]}, now)
 	}
 }

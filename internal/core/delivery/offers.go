@@ -14,6 +14,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
+// What a relay offers is written down in two ways: it remembers each header that it gives out, and for some bids it tells a quorum first.
+//
 // Before Gloas a signed block does not say at which of its values it was taken, and a relay that has died cannot say which it served.
 // So a bid whose block shows or is known to have another value is marked where it enters, and no relay gives out its header until
 // a quorum has noted that it will. A note is a vote, and outlasts restarts as other votes do. So any quorum that may vote in the slot
@@ -27,6 +29,50 @@ const (
 	// firm is the sequence of an offer that nothing replaces.
 	firm = math.MaxUint64
 )
+
+// account is what a relay has written down of one block's bids.
+type account struct {
+	// served are those whose headers it gave out, and accepted is the one that its beacon nodes broadcast.
+	served   []auction.Hash
+	accepted auction.Hash
+	offers   []message.Offer
+}
+
+// accountOf returns the account of a bid's block, for changing.
+func (d *Deliverer) accountOf(bid auction.Ref) *account {
+	all := d.slot(bid.Slot).accounts
+	if all[bid.BlockHash] == nil {
+		all[bid.BlockHash] = &account{}
+	}
+	return all[bid.BlockHash]
+}
+
+// Served notes that a bid's header has been given out.
+func (d *Deliverer) Served(bid *auction.Bid) {
+	if a := d.accountOf(bid.Ref()); !d.isSigned(bid.Ref()) && !slices.Contains(a.served, bid.ID) {
+		a.served = append(a.served, bid.ID)
+	}
+}
+
+// isSigned reports whether a bid's block has been claimed, so that a header of it comes too late to be the one signed.
+func (d *Deliverer) isSigned(bid auction.Ref) bool {
+	for _, c := range d.slot(bid.Slot).claims {
+		if slices.ContainsFunc(c.sales, func(s *sale) bool { return s.BlockHash == bid.BlockHash }) {
+			return true
+		}
+	}
+	return false
+}
+
+// RanSinceOpening reports whether this run began before a slot's bidding, which starts during the slot before.
+func (d *Deliverer) RanSinceOpening(slot auction.Slot) bool {
+	return d.Now-d.startedAt >= d.SlotDuration-d.untilStart(slot)
+}
+
+// remembers reports whether this run has all that the relay did in a slot. It goes by the beacon nodes too, since network time may have been put back.
+func (d *Deliverer) remembers(slot auction.Slot) bool {
+	return slot >= d.window.Oldest() && d.firstOnSale != nil && slot > *d.firstOnSale && d.RanSinceOpening(slot)
+}
 
 // announcement gathers the votes that let this relay serve a marked bid.
 type announcement struct {
@@ -55,13 +101,11 @@ func (d *Deliverer) Vouched(bid *auction.Bid) {
 }
 
 func (d *Deliverer) mergeOffer(news message.Offer) {
-	name := blockName{news.Ref.Slot, news.Ref.BlockHash}
-	r := d.recalled[name]
-	if at := slices.IndexFunc(r.offers, func(o message.Offer) bool { return o.Ref == news.Ref }); at >= 0 {
-		r.offers[at] = joinOffers(r.offers[at], news)
+	a := d.accountOf(news.Ref)
+	if at := slices.IndexFunc(a.offers, func(o message.Offer) bool { return o.Ref == news.Ref }); at >= 0 {
+		a.offers[at] = joinOffers(a.offers[at], news)
 	} else {
-		r.offers = append(r.offers, news)
-		d.recalled[name] = r
+		a.offers = append(a.offers, news)
 	}
 }
 
@@ -77,9 +121,11 @@ func joinOffers(a, b message.Offer) message.Offer {
 
 // Offers returns what a voter must learn before it votes again. Most blocks have one bid and no mark, and are left out.
 func (d *Deliverer) Offers() (offers []message.Offer) {
-	for name, r := range d.recalled {
-		if name.slot >= d.window.Oldest() && (len(r.offers) > 1 || len(r.offers) == 1 && (r.offers[0].Marked || !r.offers[0].Unmarked)) {
-			offers = append(offers, r.offers...)
+	for _, s := range d.slots {
+		for _, a := range s.accounts {
+			if len(a.offers) > 1 || len(a.offers) == 1 && (a.offers[0].Marked || !a.offers[0].Unmarked) {
+				offers = append(offers, a.offers...)
+			}
 		}
 	}
 	slices.SortFunc(offers, func(a, b message.Offer) int { return a.Ref.ID.Compare(b.Ref.ID) })
@@ -129,7 +175,7 @@ func (d *Deliverer) onServing(from host.Route, m *message.Serving) {
 	if !d.node.Vote(m.Ref.Slot) {
 		return
 	}
-	if !d.Claimed(m.Key) {
+	if !d.isSigned(m.Ref) {
 		d.mergeOffer(message.Offer{Ref: m.Ref, Servers: []message.Server{{Relay: from.Peer, Boot: m.Asked.Boot}}})
 	}
 	d.Send(from, &message.Noted{Asked: m.Asked, Ref: m.Ref, BeatenFor: d.beatenFor(m.Key, &m.Rank)})
@@ -163,30 +209,24 @@ func (s *search) offer(bid *auction.Bid) (all message.Offer) {
 func (s *search) wasGiven(bid *auction.Bid) bool {
 	absent := func(run message.Server) bool {
 		reply := s.replies[run.Relay]
-		return reply == nil || !reply.Remembers && (reply.History == nil || reply.History.Boot != run.Boot)
+		return reply == nil || !reply.Remembers && (reply.Boot != run.Boot || !reply.InWindow)
 	}
-	o := s.offer(bid)
-	return s.wasServed(bid) || slices.ContainsFunc(o.Servers, absent)
+	served := s.anyReply(func(reply *message.Located) bool { return slices.Contains(reply.Served, bid.ID) })
+	return served || slices.ContainsFunc(s.offer(bid).Servers, absent)
 }
 
-func (d *Deliverer) mayHaveServed(s *search, bid *auction.Bid) bool {
+// mayHaveOffered is false only if every relay says that it did not serve a bid, or if the bid needed a note and a quorum has none.
+func (d *Deliverer) mayHaveOffered(s *search, bid *auction.Bid) bool {
 	o := s.offer(bid)
-	allPresent, allNoted := d.everyRelay(s.remembers), d.Roster.IsQuorum(s.keepsNotes)
-	ruledOut := allPresent || allNoted && o.Marked && !o.Unmarked
-	return s.wasGiven(bid) || !ruledOut && d.absentMayHaveServed(s, bid)
+	accounted := d.everyRelay(s.remembers) || o.Marked && !o.Unmarked && d.Roster.IsQuorum(s.keepsNotes)
+	return s.wasGiven(bid) || !accounted
 }
 
-// lastOffered returns the best bid that some relay may have served, and whose replacement none has. It may be nil.
-func (d *Deliverer) lastOffered(s *search) *auction.Bid {
-	latest := map[auction.PublicKey]uint64{}
-	for _, bid := range s.bids {
-		if o := s.offer(bid); s.wasGiven(bid) && o.Sequence != firm {
-			latest[bid.Rank.Builder] = max(latest[bid.Rank.Builder], o.Sequence)
-		}
-	}
-	return s.best(func(bid *auction.Bid) bool {
-		o := s.offer(bid)
-		replaced := o.Sequence != 0 && o.Sequence < latest[bid.Rank.Builder]
-		return !replaced && d.mayHaveServed(s, bid)
+// wasReplaced reports whether a later bid of the same builder was given out.
+func (s *search) wasReplaced(bid *auction.Bid) bool {
+	sequence := s.offer(bid).Sequence
+	return sequence != 0 && slices.ContainsFunc(s.bids, func(later *auction.Bid) bool {
+		next := s.offer(later).Sequence
+		return later.Rank.Builder == bid.Rank.Builder && next != firm && next > sequence && s.wasGiven(later)
 	})
 }

@@ -9,68 +9,52 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
+
+// One block can be bid at several values, and a row must not state one that was not signed. So there is one rule:
+// a row has a value only if the signed block names it, or if no bid of another value can have been offered.
+//
+// Every bid that was offered has a copy in every quorum. So voters that have lost no copy of the slot know all such bids,
+// and each counts as offered unless what relays wrote down shows that it was not (offers.go).
 
 const (
 	// recordPatience is how long every relay is waited for. After that a quorum will do.
 	recordPatience = time.Second
-	// recordLimit is when a relay with no quorum records the best bid that it knows, rather than none.
+	// recordLimit is how long one recording lasts. Another follows later: see unrecorded.go.
 	recordLimit = 10 * time.Second
 )
 
-// recording finds out which bid a published block was signed for, as it may have been bid at several values.
-// From Gloas on the block states its value. Before that it does not, but a proposer takes the last
-// header that it is offered: the best that any relay served, unless its replacement was served too.
-//
-// A relay that is silent or has restarted may have served any that it had announced (offers.go), or that needed no announcing
-// and came before it was gone (absent.go). So a relay that knows less names a higher bid, and of two records the lower is truer.
-// Nobody can see which header a proposer took, so the value is unknown if several may have been served.
-// Only a bid that is known to be valid is recorded (but see unmarked.go), so one that could be too low says so.
+// recording finds out which bid a published block was signed for.
 type recording struct {
 	search    *search
-	worth     auction.Span
+	sale      KeptSale
 	startedAt time.Duration
 	// standIn is set if another relay has most likely seen to it. This one asks its own records first.
 	standIn bool
-	// kept is set if the sale is from an earlier run, so that any row was made with better knowledge.
-	kept bool
-}
-
-// Served notes that a bid's header has been given out. Those after a claim came too late to be signed.
-func (d *Deliverer) Served(bid *auction.Bid) {
-	name := blockName{bid.Key.Slot, bid.Rank.BlockHash}
-	if r := d.recalled[name]; !d.Claimed(bid.Key) && !slices.Contains(r.served, bid.ID) {
-		r.served = append(r.served, bid.ID)
-		d.recalled[name] = r
-	}
-}
-
-// Withdrawn notes that this relay had a bid staged, and has not vouched for it.
-func (d *Deliverer) Withdrawn(bid *auction.Bid) {
-	name := blockName{bid.Key.Slot, bid.Rank.BlockHash}
-	r := d.recalled[name]
-	r.withdrawn = append(r.withdrawn, bid.ID)
-	d.recalled[name] = r
+	// looks is how many times the sale has been looked for, or recorded in doubt.
+	looks int
 }
 
 // record starts a turn's one recording. It carries on the search for the block, if there was one.
-func (d *Deliverer) record(t turn, bid *auction.Bid, s *search, worth auction.Span) {
+func (d *Deliverer) record(t turn, sale message.Sale, s *search) {
 	state := d.editClaim(t)
 	if state.recorded {
 		return
 	}
 	state.recorded = true
 	if s == nil {
-		s = d.searchFor(message.Sale{Key: bid.Key, BlockHash: bid.Rank.BlockHash, Seal: bid.Seal})
+		s = d.searchFor(sale)
 	}
 	s.nextRound = d.After(0)
-	d.recordings = append(d.recordings, &recording{search: s, worth: worth, startedAt: d.Now})
+	d.recordings = append(d.recordings, &recording{search: s, sale: d.toKeep(sale), startedAt: d.Now})
 }
 
-// standIn records a sale unless it has a row.
-func (d *Deliverer) standIn(sale message.Sale, kept bool) {
-	s := d.searchFor(sale)
-	d.recordings = append(d.recordings, &recording{search: s, worth: sale.Worth, startedAt: d.Now, standIn: true, kept: kept})
+// standIn records a sale unless it has a row that nothing could better.
+func (d *Deliverer) standIn(sale KeptSale, looks int) {
+	s := d.searchFor(sale.Sale)
+	s.vouched = sale.Valid
+	d.recordings = append(d.recordings, &recording{search: s, sale: sale, startedAt: d.Now, standIn: true, looks: looks})
 	d.Send(host.Direct(d.Self.ID), &s.question)
 }
 
@@ -82,107 +66,138 @@ func (d *Deliverer) searchFor(sale message.Sale) *search {
 func (d *Deliverer) advanceRecording(r *recording) (finished bool) {
 	s := r.search
 	if r.standIn {
-		if own := s.replies[d.Self.ID]; own != nil && own.Delivered != (auction.Hash{}) {
+		if own := s.replies[d.Self.ID]; own != nil && own.Settled {
 			return true
 		} else if own == nil && !d.Due(r.startedAt+recordPatience) {
 			return false
 		}
 		r.standIn, r.startedAt = false, d.Now
 	}
-	if r.kept && s.anyReply(func(reply *message.Located) bool { return reply.Delivered != auction.Hash{} }) {
-		return true
-	}
-	if copies := d.unmarkedSales(r); copies != nil {
-		if sold := d.traceOf(copies); sold != nil && d.Due(r.startedAt+recordPatience) && d.Roster.IsQuorum(s.replied) {
-			d.Emit(Delivered{Bid: sold, Inferred: d.infers(r, sold), Contested: d.isContested(r, sold), Doubtful: true, TraceOnly: true})
-			return true
+	offered := d.offered(s, r.sale.Worth)
+	row := d.rowOf(r, offered)
+	clear := row.Sure && isOne(offered, rankOf)
+	inDoubt, over := !row.Sure && !d.knowsEveryBid(s), d.Due(r.startedAt+recordLimit)
+	// A voter that has only just started will soon know more.
+	starting := inDoubt && s.anyReply(func(reply *message.Located) bool { return reply.Partial })
+	if d.Roster.IsQuorum(s.replied) && (clear || over || !starting && (d.everyRelay(s.remembers) || d.Due(r.startedAt+recordPatience))) {
+		if row.Bid != nil {
+			d.Emit(row)
 		}
-	} else if bid := d.signedFor(r); bid != nil {
-		d.Emit(Delivered{Bid: bid, Inferred: d.infers(r, bid), Contested: d.isContested(r, bid), Doubtful: d.doubts(r.candidates(), bid)})
+		if inDoubt {
+			d.recordLater(r) // the voters that are away may end the doubt
+		}
 		return true
 	}
-	told := func(id roster.RelayID) bool { return s.replied(id) && len(s.bids) > 0 }
-	if d.askVoters(s, told) && (s.hasBetterStaged() || (r.kept || len(s.bids) != 1) && !d.Due(r.startedAt+recordPatience)) {
+	// Followers take no bids' copies, and only what they served can matter.
+	answered := func(id roster.RelayID) bool { return s.replied(id) && !s.replies[id].Partial }
+	if d.askVoters(s, answered) && !clear && len(s.replies) > 0 && !d.Due(r.startedAt+recordPatience) {
 		d.Broadcast(slices.DeleteFunc(d.followers(), s.replied), &s.question)
 	}
-	return d.Due(r.startedAt + recordLimit)
+	if over {
+		d.recordLater(r)
+	}
+	return over
 }
 
-// candidates returns the search with only the bids of the value that the block states. If a cap has hidden that, it keeps them all.
-func (r *recording) candidates() *search {
-	s := *r.search
-	s.bids = slices.DeleteFunc(slices.Clone(s.bids), func(bid *auction.Bid) bool { return !r.worth.Has(bid.Rank.Value) })
-	if len(s.bids) == 0 || r.worth == (auction.Span{}) {
-		return r.search
-	}
-	s.copies = slices.DeleteFunc(slices.Clone(s.copies), func(held replica) bool { return !r.worth.Has(held.bid.Rank.Value) })
-	return &s
+// knowsEveryBid reports whether the replies have every bid that can have been offered. Wiped or silent disks may hold the only copies of one.
+func (d *Deliverer) knowsEveryBid(s *search) bool {
+	return !d.Roster.IsQuorum(func(id roster.RelayID) bool { return !s.intact(id) })
 }
 
-// signedFor returns the bid to record, or nil if it is too soon to say.
-func (d *Deliverer) signedFor(r *recording) *auction.Bid {
-	s := r.candidates()
-	if len(s.bids) == 0 {
-		return nil
+// offered returns the bids that a block may have been signed for. A staged copy is one, since all who knew it to be valid may have died.
+func (d *Deliverer) offered(s *search, worth auction.Span) []*auction.Bid {
+	unnamed := func(bid *auction.Bid) bool { return !names(worth, bid) }
+	if named := without(s.bids, unnamed); len(named) > 0 {
+		return d.preferOffered(s, named)
 	}
-	switch {
-	case d.Due(r.startedAt + recordLimit):
-	case s.hasBetterStaged() && !d.everyRelay(s.replied):
-		return nil
-	case d.everyRelay(s.remembers), d.Due(r.startedAt+recordPatience) && d.Roster.IsQuorum(s.replied):
-	// A served bid is on a quorum's disks, so any quorum knows of them all.
-	case !d.Roster.IsQuorum(s.intact):
-		return nil
-	case len(s.bids) > 1:
-		if bid := d.lastOffered(s); bid == nil || !s.wasServed(bid) || d.infers(r, bid) {
-			return nil
+	bids := slices.Clone(s.bids)
+	for _, held := range s.copies {
+		if d.servesStaged(held.bid) && !slices.ContainsFunc(bids, func(bid *auction.Bid) bool { return isSame(bid, held.bid) }) {
+			bids = append(bids, held.bid)
 		}
 	}
-	return cmp.Or(d.lastOffered(s), s.bids[0])
-}
-
-// infers reports whether the block may have been signed at another value than the one chosen.
-func (d *Deliverer) infers(r *recording, chosen *auction.Bid) bool {
-	// Even if all reply, wiped disks may have held the only copies of another value.
-	return d.isContested(r, chosen) || !r.states(chosen) && !d.Roster.IsQuorum(r.search.intact)
-}
-
-func (r *recording) states(bid *auction.Bid) bool {
-	return r.worth != auction.Span{} && r.worth.Has(bid.Rank.Value)
-}
-
-// isContested reports whether such another value is known.
-func (d *Deliverer) isContested(r *recording, chosen *auction.Bid) bool {
-	s := r.candidates()
-	// If nobody seems to have served the chosen one either, some relay's account is missing.
-	rival := func(bid *auction.Bid) bool {
-		return bid.Rank.Value != chosen.Rank.Value && (d.mayHaveServed(s, bid) || !d.mayHaveServed(s, chosen))
+	bids = without(bids, func(bid *auction.Bid) bool { return !d.mayHaveOffered(s, bid) })
+	if named := without(bids, unnamed); len(named) > 0 {
+		return named
+	} else if len(bids) > 0 {
+		return bids
 	}
-	return slices.ContainsFunc(s.bids, rival) ||
-		!r.states(chosen) && !d.everyRelay(s.replied) && slices.ContainsFunc(s.copies, func(held replica) bool { return rival(held.bid) })
+	return s.bids // the proposer had the header from elsewhere, and the payload from here
 }
 
-func (s *search) wasServed(bid *auction.Bid) bool {
-	return s.anyReply(func(reply *message.Located) bool { return slices.Contains(reply.Served, bid.ID) })
+func (d *Deliverer) preferOffered(s *search, bids []*auction.Bid) []*auction.Bid {
+	if offered := without(bids, func(bid *auction.Bid) bool { return !d.mayHaveOffered(s, bid) }); len(offered) > 0 {
+		return offered
+	}
+	return bids
 }
 
-func (s *search) wasWithdrawn(bid *auction.Bid) bool {
-	return s.anyReply(func(reply *message.Located) bool { return slices.Contains(reply.Withdrawn, bid.ID) })
+// servesStaged reports whether a bid may be served before its copies are marked valid.
+func (d *Deliverer) servesStaged(bid *auction.Bid) bool {
+	return d.hasEnvelope(bid.Key.Slot) || d.lodged(bid) >= trust.Within
 }
 
-// doubts reports whether the proposer may have signed a better bid. One relay's withdrawal
-// does not rule that out, since the same bid may have entered at another.
-func (d *Deliverer) doubts(s *search, bid *auction.Bid) bool {
-	better := func(r replica) bool { return r.bid.Rank.Beats(&bid.Rank) && !s.isValid(r.bid) }
-	return !d.everyRelay(s.remembers) && (!d.Roster.IsQuorum(s.replied) || slices.ContainsFunc(s.copies, better))
+// rowOf applies the rule. The row has no Bid if this network had nothing to sell.
+func (d *Deliverer) rowOf(r *recording, offered []*auction.Bid) Delivered {
+	s, worth := r.search, r.sale.Worth
+	row := Delivered{Root: r.sale.Root}
+	if len(offered) == 0 {
+		return row
+	}
+	valid := without(offered, func(bid *auction.Bid) bool { return !s.isValid(bid) })
+	named := names(worth, offered[0])
+	row.Sure = isOne(offered, valueOf) && (named || len(valid) > 0 && d.knowsEveryBid(s))
+	if len(valid) == 0 && !named {
+		valid = s.bids
+	}
+	if len(valid) > 0 {
+		row.Bid = s.likeliest(valid, row.Sure)
+		row.Value = row.Bid.Rank.Value
+		return row
+	}
+	// A staged copy may have failed, so its value is never given unless the block names it. It may be a spoilt twin too.
+	if accepted := without(offered, func(bid *auction.Bid) bool { return !s.wasAccepted(bid) }); len(accepted) > 0 {
+		offered = accepted
+	}
+	row.Bid, row.Value, row.TraceOnly, row.Sure = offered[0], worth.Least, true, row.Sure && isOne(offered, rankOf)
+	if row.Sure {
+		row.Value = row.Bid.Rank.Value
+	}
+	return row
 }
 
-// hasBetterStaged reports whether a copy that nobody has withdrawn beats every bid that is known
-// to be valid. A relay that has not replied may know it to be, and have served it.
-func (s *search) hasBetterStaged() bool {
-	return len(s.bids) > 0 && slices.ContainsFunc(s.copies, func(r replica) bool {
-		return r.bid.Rank.Beats(&s.bids[0].Rank) && !s.wasWithdrawn(r.bid)
-	})
+// likeliest guesses that a proposer takes the last header that it is offered. A pledge may have failed, and so is the last guess.
+func (s *search) likeliest(bids []*auction.Bid, oneValue bool) *auction.Bid {
+	for _, unlikely := range []func(*auction.Bid) bool{
+		func(bid *auction.Bid) bool { return bid.Pledged && !oneValue },
+		s.wasReplaced,
+		func(bid *auction.Bid) bool { return !s.wasGiven(bid) },
+	} {
+		if rest := without(bids, unlikely); len(rest) > 0 {
+			bids = rest
+		}
+	}
+	return slices.MaxFunc(bids, func(a, b *auction.Bid) int { return cmp.Or(a.Rank.Compare(&b.Rank), a.ID.Compare(b.ID)) })
+}
+
+// names reports whether a signed block states a bid's value. Before Gloas it states none, and a cap may hide it.
+func names(worth auction.Span, bid *auction.Bid) bool {
+	return worth != auction.Span{} && worth.Has(bid.Rank.Value)
+}
+
+func valueOf(bid *auction.Bid) auction.Value { return bid.Rank.Value }
+func rankOf(bid *auction.Bid) auction.Rank   { return bid.Rank }
+
+func isOne[T comparable](bids []*auction.Bid, of func(*auction.Bid) T) bool {
+	return !slices.ContainsFunc(bids, func(bid *auction.Bid) bool { return of(bid) != of(bids[0]) })
+}
+
+func without(bids []*auction.Bid, drops func(*auction.Bid) bool) []*auction.Bid {
+	return slices.DeleteFunc(slices.Clone(bids), drops)
+}
+
+func (s *search) wasAccepted(bid *auction.Bid) bool {
+	return s.anyReply(func(reply *message.Located) bool { return reply.Accepted == bid.ID })
 }
 
 func (d *Deliverer) everyRelay(passes func(roster.RelayID) bool) bool {

@@ -1,17 +1,17 @@
 package delivery
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
 func TestAGloasBlockIsRecordedAtTheValueThatItStates(t *testing.T) {
@@ -24,7 +24,9 @@ func TestAGloasBlockIsRecordedAtTheValueThatItStates(t *testing.T) {
 		b.step(func() { b.ReceivePayload(host.Direct(0), &message.Fetched{}, bidOf(9)) })
 		b.step(func() { b.Published(emitted[Publish](b)[0], auction.Broadcast, "") })
 		b.runFor(2 * time.Second)
-		require.Equal(t, []Delivered{{Bid: bidOf(want), Inferred: stated == 3, Contested: stated == 3}}, emitted[Delivered](b))
+		row := sureOf(want, signed.Root)
+		row.Sure = stated != 3
+		require.Equal(t, []Delivered{row}, emitted[Delivered](b))
 	}
 }
 
@@ -43,14 +45,69 @@ func recordAfterWipes() []Delivered {
 	return emitted[Delivered](b)
 }
 
-func TestNoValueIsSureIfEveryRelayMayHaveLostAnother(t *testing.T) {
-	require.Equal(t, []Delivered{{Bid: bidOf(1), Inferred: true}}, recordAfterWipes())
+func TestNoOtherValueIsStatedThoughTheSignedBidIsLost(t *testing.T) {
+	require.Equal(t, []Delivered{guessOf(1, auction.Hash{9})}, recordAfterWipes())
 }
 
-func TestNoOtherValueIsStatedThoughTheSignedBidIsLost(t *testing.T) {
-	var breach error
-	if row := recordAfterWipes()[0]; !row.Contested {
-		breach = fmt.Errorf("the proposer signed 2, and the row has %v", row.Bid.Rank.Value)
+// standingIn returns a voter that has set about recording a sale of an earlier run.
+func standingIn(sale KeptSale) *bench {
+	b := newBench().asVoter()
+	sale.Key, sale.Root, sale.Imported = key, auction.Hash{9}, true
+	b.step(func() { b.Kept(sale); b.Tick() })
+	b.step(func() { b.LookedUp(emitted[Lookup](b)[0], nil, nil, auction.Hash{}) })
+	return b
+}
+
+func TestAValueInDoubtIsStatedOnceVotersWithTheirDisksAreBack(t *testing.T) {
+	b := standingIn(KeptSale{})
+	wiped := &message.Located{Locate: *sent[*message.Locate](b)[0], OnDisk: []auction.Bid{*bidOf(1)}}
+	for id := range roster.RelayID(6) {
+		b.step(func() { b.Receive(host.Direct(id), wiped) })
 	}
-	knownbug.Expect(t, "T11", breach)
+	b.runFor(2 * recordPatience)
+	require.Equal(t, []Delivered{guessOf(1, auction.Hash{9})}, emitted[Delivered](b))
+	b.effects = nil
+	b.runFor(3 * slotDuration)
+	require.Empty(t, b.effects)
+	b.step(func() { b.hears(message.Answers, message.Answers, message.Answers); b.Tick() })
+	b.step(func() { b.LookedUp(emitted[Lookup](b)[0], nil, nil, auction.Hash{}) })
+	b.votersHold(message.Located{WholeDisk: true}, bidOf(1))
+	require.Equal(t, []Delivered{sureOf(1, auction.Hash{9})}, emitted[Delivered](b))
+}
+
+func TestAStagedCopysValueIsGivenOnlyIfSomethingShowsThatItWasOffered(t *testing.T) {
+	root, two := auction.Hash{9}, auction.Span{Least: auction.Wei(2), Most: auction.Wei(2)}
+	for name, c := range map[string]struct {
+		sale   KeptSale
+		staged *auction.Bid
+		want   Delivered
+	}{
+		"nothing does":       {KeptSale{}, bidOf(2), Delivered{Bid: bidOf(2), Root: root, TraceOnly: true}},
+		"a cap hides it":     {KeptSale{Sale: message.Sale{Worth: two}}, bidOf(3), Delivered{Bid: bidOf(3), Root: root, Value: two.Least, TraceOnly: true}},
+		"the block names it": {KeptSale{Sale: message.Sale{Worth: two}}, bidOf(2), Delivered{Bid: bidOf(2), Root: root, Value: two.Least, Sure: true, TraceOnly: true}},
+		"it was pledged":     {KeptSale{Valid: []auction.Hash{bidOf(2).ID}}, bidOf(2), Delivered{Bid: bidOf(2).AsPledged(true), Root: root, Value: two.Least, Sure: true}},
+	} {
+		b := standingIn(c.sale)
+		b.Lodged = func(*auction.Rank) trust.Lodging { return trust.Within }
+		b.votersHold(message.Located{WholeDisk: true, Staged: []auction.Bid{*c.staged}})
+		b.runFor(2 * recordPatience)
+		require.Equal(t, []Delivered{c.want}, emitted[Delivered](b), name)
+	}
+}
+
+func TestADiskVouchesOnlyForSlotsThatOpenedAfterItsRefill(t *testing.T) {
+	for refilledAt, want := range map[auction.Slot]bool{0: true, 7: true, 8: false, 11: false} {
+		require.Equal(t, want, (&Lookup{Locate: message.Locate{Slot: 10}, RefilledAt: &refilledAt}).wholeDisk(), refilledAt)
+	}
+	require.False(t, (&Lookup{}).wholeDisk())
+}
+
+func TestARunThatBeganInASlotsBiddingDoesNotRememberItThoughClocksArePutBack(t *testing.T) {
+	b := newBench()
+	b.HeardChain(key.Slot)
+	b.step(func() {
+		b.LookedUp(Lookup{Locate: message.Locate{Slot: key.Slot}, asker: host.Direct(0)}, nil, nil, auction.Hash{})
+	})
+	require.True(t, b.RanSinceOpening(key.Slot))
+	require.False(t, sent[*message.Located](b)[0].Remembers)
 }

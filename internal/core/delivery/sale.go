@@ -19,6 +19,7 @@ const salePatience = 2 * recordPatience
 type sale struct {
 	message.Sale
 	trial
+	keeping
 	// given is set once this relay's nodes have been sent the payload, and shown once they have shown it to be public.
 	given, shown bool
 	// bid is set if this relay has had a part in publishing it.
@@ -43,9 +44,7 @@ func (d *Deliverer) addSales(c *claim, news ...message.Sale) {
 	for _, s := range news {
 		if c.has(s.Root) && !slices.ContainsFunc(c.sales, func(known *sale) bool { return known.Sale == s }) {
 			c.sales = append(c.sales, &sale{Sale: s, trial: d.newTrial(s.Key.Slot)})
-			if d.Self.Voter {
-				d.Emit(Keep{Sale: s})
-			}
+			d.keep(c.sales[len(c.sales)-1])
 		}
 	}
 }
@@ -61,7 +60,7 @@ func (d *Deliverer) recordOnImport(t turn, root auction.Hash, bid *auction.Bid, 
 		sale.bid, worth = bid, cmp.Or(worth, sale.Worth)
 	}
 	if c.isImported(root) {
-		d.record(t, bid, s, worth)
+		d.record(t, message.Sale{Root: root, Key: bid.Key, BlockHash: bid.Rank.BlockHash, Seal: bid.Seal, Worth: worth}, s)
 	}
 }
 
@@ -90,15 +89,15 @@ func (d *Deliverer) followSale(t turn, c *claim, s *sale) (settled bool) {
 	if !c.isImported(s.Root) || !published && !s.shown {
 		return d.try(t, c, s)
 	}
-	switch {
+	switch d.keepImported(s); {
 	case c.recorded:
 	case s.bid != nil:
-		d.record(t, s.bid, nil, s.Worth)
+		d.recordOnImport(t, s.Root, s.bid, nil, s.Worth)
 	case published && !d.Due(max(c.publishedAt, c.importedAt)+salePatience):
 		return false
 	default:
 		c.recorded = true
-		d.standIn(s.Sale, false)
+		d.standIn(d.toKeep(s.Sale), 0)
 	}
 	return true
 }

@@ -22,7 +22,9 @@ func afterVoting() *bench {
 
 // ownRecordsHave answers the voter's question to itself, and then any to its peers.
 func (b *bench) ownRecordsHave(delivered auction.Hash) {
-	b.step(func() { b.LookedUp(emitted[Lookup](b)[0], nil, nil, delivered) })
+	lookup := emitted[Lookup](b)[0]
+	lookup.Settled = delivered != auction.Hash{}
+	b.step(func() { b.LookedUp(lookup, nil, nil, delivered) })
 	if len(sent[*message.Locate](b)) > 0 {
 		b.votersHold(message.Located{Remembers: true}, bidOf(1))
 	}
@@ -40,7 +42,7 @@ func TestAVoterRecordsAClaimedBlockOnceItsNodeShowsItToBePublic(t *testing.T) {
 
 		b.step(func() { b.Examined(asked, auction.Broadcast) })
 		b.ownRecordsHave(auction.Hash{})
-		require.Equal(t, []Delivered{{Bid: bidOf(1)}}, emitted[Delivered](b))
+		require.Equal(t, []Delivered{sureOf(1, onChain.Root)}, emitted[Delivered](b))
 		require.False(t, b.Claims()[0].Published, "the block may not have won the claim")
 	}
 }
@@ -56,5 +58,43 @@ func TestAVoterRecordsAPublishedBlockOnlyIfItHasNoRow(t *testing.T) {
 		require.Equal(t, row == auction.Hash{}, len(emitted[Delivered](b)) == 1)
 		require.Empty(t, emitted[Examine](b))
 		require.Zero(t, b.Tasks())
+	}
+}
+
+func TestAVoterVotesAgainOnceItsSaleIsOnDisk(t *testing.T) {
+	b := afterVoting()
+	kept := func() (all []bool) {
+		for _, vote := range sent[*message.ClaimVote](b) {
+			all = append(all, vote.Kept)
+		}
+		return all
+	}
+	b.step(func() { b.SaleSynced(emitted[Keep](b)[0], false) })
+	b.step(func() {
+		b.Receive(host.Direct(1), &message.Claim{Slot: key.Slot, Root: onChain.Root, Sale: onChain.sale()})
+	})
+	require.Equal(t, []bool{false, false}, kept())
+	b.step(func() { b.SaleSynced(emitted[Keep](b)[1], true) })
+	require.Equal(t, []bool{false, false, true}, kept())
+}
+
+func TestAPayloadWaitsForAQuorumsDisksAsLongAsItCanAfford(t *testing.T) {
+	for name, c := range map[string]struct {
+		comesAt, waits time.Duration
+		synced         bool
+	}{"sound disks": {0, 10 * ms, true}, "stalled disks": {0, keepPatience, false}, "a late block": {3400 * ms, 600*ms - publishPatience, false}} {
+		b, signed := newBench(), SignedBlock{Key: key, Root: auction.Hash{9}}
+		b.runFor(c.comesAt)
+		b.step(func() { b.Deliver(1, signed, false, 0) })
+		b.votersHold(message.Located{Remembers: true}, bidOf(1))
+		b.step(func() { b.ReceivePayload(host.Direct(0), &message.Fetched{}, bidOf(1)) })
+		vote := message.ClaimVote{Asked: b.Stamp(), Claimed: message.Claimed{Slot: key.Slot, Roots: []auction.Hash{signed.Root}}}
+		b.fromVoters(&vote)
+		b.runFor(c.waits - ms)
+		require.Empty(t, emitted[Publish](b), name)
+		vote.Kept = c.synced
+		b.fromVoters(&vote)
+		b.runFor(ms)
+		require.NotEmpty(t, emitted[Publish](b), name)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
 // wrongBody is staged under the trace of bidOf(1).
@@ -52,27 +52,13 @@ func TestAWrongBodyGivesWayToTheValidOne(t *testing.T) {
 	require.Equal(t, bidOf(1), emitted[Publish](b)[0].Bid)
 }
 
-// The relays that served the better bid are cut off, and the rest have only its staged copies.
-func TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid(t *testing.T) {
-	for name, c := range map[string]struct {
-		withdrawn []auction.Hash
-		want      Delivered
-	}{"in doubt": {nil, Delivered{Bid: bidOf(2), Inferred: true, Contested: true}}, "withdrawn": {[]auction.Hash{bidOf(2).ID}, Delivered{Bid: bidOf(1), Inferred: true, Contested: true, Doubtful: true}}} {
-		b, signed := newBench(), SignedBlock{Key: key, Root: auction.Hash{9}}
-		b.step(func() { b.Deliver(1, signed, false, 0) })
-		quorum := &message.Located{
-			Locate: *sent[*message.Locate](b)[0], Remembers: true,
-			OnDisk: []auction.Bid{*bidOf(1)}, Staged: []auction.Bid{*bidOf(2)}, Withdrawn: c.withdrawn,
-		}
-		for id := range roster.RelayID(6) {
-			b.step(func() { b.Receive(host.Direct(id), quorum) })
-		}
-		b.grant(signed)
-		b.step(func() { b.ReceivePayload(host.Direct(0), &message.Fetched{}, bidOf(1)) })
-		b.step(func() { b.Published(emitted[Publish](b)[0], auction.Broadcast, "") })
+// The relays that served the better bid on collateral are cut off, and the rest have only its staged copies.
+func TestNoValueIsStatedWhileAnotherCopyMayHaveBeenPledged(t *testing.T) {
+	for lodging, want := range map[trust.Lodging]Delivered{trust.Within: guessOf(1, auction.Hash{9}), trust.Beyond: sureOf(1, auction.Hash{9})} {
+		b := standingIn(KeptSale{})
+		b.Lodged = func(*auction.Rank) trust.Lodging { return lodging }
+		b.votersHold(message.Located{WholeDisk: true, Staged: []auction.Bid{*bidOf(2)}}, bidOf(1))
 		b.runFor(2 * recordPatience)
-		b.fromVoters(&message.Located{Locate: quorum.Locate, Remembers: true, HeardOf: []auction.Bid{*bidOf(2)}, Served: []auction.Hash{bidOf(2).ID}})
-		b.runFor(recordPatience)
-		require.Equal(t, []Delivered{c.want}, emitted[Delivered](b), name)
+		require.Equal(t, []Delivered{want}, emitted[Delivered](b))
 	}
 }

@@ -115,7 +115,7 @@ func (d *Deliverer) accuse(t turn, s *sale) []*auction.Bid {
 
 // Examined reports how an Examine went.
 func (d *Deliverer) Examined(job Examine, verdict auction.Verdict) {
-	if job.Slot < d.window.Oldest() {
+	if job.Late || job.Slot < d.window.Oldest() {
 		d.examinedLate(job.Root, verdict)
 		d.Tick()
 		return

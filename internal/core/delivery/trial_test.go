@@ -108,6 +108,6 @@ func TestAPublishedBlockIsAnsweredAtOnceAndRecordedOnlyOnceImported(t *testing.T
 	b.effects = nil
 	b.step(func() { b.Examined(asked, auction.Broadcast) })
 	b.votersHold(message.Located{Remembers: true}, bidOf(1))
-	require.Equal(t, []Delivered{{Bid: bidOf(1)}}, emitted[Delivered](b))
+	require.Equal(t, []Delivered{sureOf(1, auction.Hash{9})}, emitted[Delivered](b))
 	require.Len(t, sent[*message.Testimony](b), 1)
 }

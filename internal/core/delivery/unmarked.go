@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -28,53 +27,5 @@ func (b *block) passOverRefused() {
 	}
 }
 
-// unmarkedSales returns the staged copies that a Gloas block was most likely signed for, if no bid that is known to be valid fits it. They have one value.
-func (d *Deliverer) unmarkedSales(r *recording) []replica {
-	s := r.search
-	fits := func(bid *auction.Bid) bool { return r.worth == auction.Span{} || r.worth.Has(bid.Rank.Value) }
-	if !d.hasEnvelope(r.search.question.Slot) || len(s.copies) == 0 || d.everyRelay(s.remembers) || slices.ContainsFunc(s.bids, fits) {
-		return nil
-	}
-	likelihood := func(held replica) (n int) {
-		if fits(held.bid) {
-			n += 2
-		}
-		if !s.wasWithdrawn(held.bid) {
-			n++
-		}
-		return n
-	}
-	compare := func(a, b replica) int {
-		return cmp.Or(likelihood(a)-likelihood(b), slices.Compare(a.bid.Rank.Value[:], b.bid.Rank.Value[:]))
-	}
-	best := slices.MaxFunc(s.copies, compare)
-	if !fits(best.bid) && len(s.bids) > 0 { // a cap has cut the value
-		return nil
-	}
-	if s.wasWithdrawn(best.bid) && !r.worth.Has(best.bid.Rank.Value) { // it may have failed, and nothing says that it was signed
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(s.copies), func(held replica) bool { return compare(held, best) != 0 })
-}
-
-// traceOf returns a copy whose trace can be recorded, or nil. If their builders differ, this relay's beacon nodes must have accepted it.
-func (d *Deliverer) traceOf(copies []replica) *auction.Bid {
-	first := copies[0].bid
-	if !slices.ContainsFunc(copies, func(held replica) bool { return held.bid.Rank != first.Rank }) {
-		return first
-	}
-	for _, held := range copies {
-		if held.bid.ID == d.recalled[blockName{first.Key.Slot, first.Rank.BlockHash}].accepted {
-			return held.bid
-		}
-	}
-	return nil
-}
-
 // noteAccepted notes that this relay's beacon nodes have broadcast a bid's payload.
-func (d *Deliverer) noteAccepted(bid *auction.Bid) {
-	name := blockName{bid.Key.Slot, bid.Rank.BlockHash}
-	r := d.recalled[name]
-	r.accepted = bid.ID
-	d.recalled[name] = r
-}
+func (d *Deliverer) noteAccepted(bid *auction.Bid) { d.accountOf(bid.Ref()).accepted = bid.ID }

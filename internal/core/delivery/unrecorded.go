@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // lastLooks is how often a working node is asked for a block whose slot has left the window.
@@ -15,14 +16,17 @@ const lastLooks = 3
 // slowLooks follow those after a restart, since the nodes may be catching up too. Each waits twice as long as the last.
 const slowLooks = 10
 
-// unrecorded is a sale that left the window with no row. The nodes that would have shown its block may all have been down.
+// awaitedSlots is how long a row waits for voters that are away. A restart begins that again.
+const awaitedSlots = 1 << slowLooks
+
+// unrecorded is a sale that has no row, or one in doubt. The nodes that would have shown its block may all have been down, or most voters.
 type unrecorded struct {
-	message.Sale
+	KeptSale
 	published, kept bool
 	looks           int
 	nextLook        time.Duration
-	// search is for the block that the chain has in place of a forgotten sale.
-	search *search
+	// awaits are the voters that did not reply to the last recording. There is nothing to learn until one is back.
+	awaits []roster.RelayID
 }
 
 // keepUnrecorded comes before slots are dropped.
@@ -31,7 +35,7 @@ func (d *Deliverer) keepUnrecorded() {
 		for _, c := range state.claims {
 			for _, s := range c.sales {
 				if slot < d.window.Oldest() && d.Self.Voter && !c.recorded {
-					d.unrecorded = append(d.unrecorded, &unrecorded{Sale: s.Sale, published: c.isPublished(s.Root), nextLook: d.After(0)})
+					d.unrecorded = append(d.unrecorded, &unrecorded{KeptSale: s.written, published: c.isPublished(s.Root), nextLook: d.After(0)})
 				}
 			}
 		}
@@ -42,14 +46,33 @@ func (d *Deliverer) keepUnrecorded() {
 }
 
 // Kept takes back a sale of an earlier run.
-func (d *Deliverer) Kept(sale message.Sale) {
-	d.unrecorded = append(d.unrecorded, &unrecorded{Sale: sale, kept: true, nextLook: d.After(0)})
+func (d *Deliverer) Kept(sale KeptSale) {
+	d.unrecorded = append(d.unrecorded, &unrecorded{KeptSale: sale, kept: true, nextLook: d.After(0)})
+}
+
+// recordLater has a voter try again. The sale is with a quorum, so a follower need not.
+func (d *Deliverer) recordLater(r *recording) {
+	u := &unrecorded{KeptSale: r.sale, looks: r.looks + 1, awaits: slices.DeleteFunc(slices.Clone(d.Roster.AllVoters()), r.search.replied)}
+	if d.Self.Voter && len(u.awaits) > 0 {
+		u.Imported, u.nextLook = true, d.After(d.pauseAfter(u.looks))
+		d.unrecorded = append(d.unrecorded, u)
+	}
+}
+
+func (d *Deliverer) pauseAfter(looks int) time.Duration {
+	return d.SlotDuration << min(max(looks-lastLooks, 0), slowLooks)
 }
 
 func (d *Deliverer) lookAgain(u *unrecorded) (over bool) {
-	if u.search != nil {
-		return d.account(u)
-	} else if u.Key.Slot >= d.window.Oldest() || !d.node.FeedConnected() || !d.Due(u.nextLook) {
+	if u.Imported {
+		isBack := func(id roster.RelayID) bool { return d.Peers.Able(id, message.Answers, d.Now) }
+		if d.Due(u.nextLook) && (u.awaits == nil || slices.ContainsFunc(u.awaits, isBack)) {
+			d.standIn(u.KeptSale, u.looks)
+			return true
+		}
+		return u.awaits != nil && u.Key.Slot+awaitedSlots < d.window.Oldest()
+	}
+	if !d.node.FeedConnected() || !d.Due(u.nextLook) {
 		return false
 	}
 	most := lastLooks
@@ -57,22 +80,16 @@ func (d *Deliverer) lookAgain(u *unrecorded) (over bool) {
 		most += slowLooks
 	}
 	if u.looks++; u.looks <= most {
-		if u.isForgotten() {
-			d.Emit(Recall{u.Key.Slot})
-		} else {
-			d.Emit(Examine{Slot: u.Key.Slot, Root: u.Root, Final: true})
-		}
-		u.nextLook = d.After(d.SlotDuration << max(u.looks-lastLooks, 0))
+		d.Emit(Examine{Slot: u.Key.Slot, Root: u.Root, Final: true, Late: true})
+		u.nextLook = d.After(d.pauseAfter(u.looks))
 	}
 	return u.looks > most
 }
 
 func (d *Deliverer) examinedLate(root auction.Hash, verdict auction.Verdict) {
-	d.unrecorded = slices.DeleteFunc(d.unrecorded, func(u *unrecorded) bool {
-		delivered := u.Root == root && (verdict == auction.Broadcast || u.published && verdict.IsImported())
-		if delivered {
-			d.standIn(u.Sale, u.kept)
+	for _, u := range d.unrecorded {
+		if u.Root == root && !u.Imported && (verdict == auction.Broadcast || u.published && verdict.IsImported()) {
+			u.Imported, u.looks, u.nextLook = true, 0, d.Now
 		}
-		return delivered
-	})
+	}
 }

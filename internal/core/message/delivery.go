@@ -52,12 +52,17 @@ type Located struct {
 	Remembers bool
 	// Direct is set if the question came over the asker's own link, whichever way this reply goes.
 	Direct bool
-	// Withdrawn are the IDs of the bids that the sender had staged, and then did not vouch for.
-	Withdrawn []auction.Hash
 	// Partial is set if the bid may be on the disk of a former voter alone, so that no voter's lack of it proves anything.
 	Partial bool
-	// History is set if the block may have been bid more than once.
-	History *History
+	// WholeDisk is set if the sender has lost no copy that it took in the slot, though it may have restarted.
+	WholeDisk bool
+	// Settled is set if its records have a row for the block that no recording would better.
+	Settled bool
+	// Boot names its run, and InWindow is set while Served has all that this run gave out.
+	Boot     uint64
+	InWindow bool
+	// Accepted is the ID of the bid that its beacon nodes broadcast, if any.
+	Accepted auction.Hash
 	// Offers are what the sender can testify of each bid. KeepsNotes is set if they lack nothing that its votes helped to decide.
 	Offers     []Offer
 	KeepsNotes bool
@@ -94,29 +99,6 @@ type Noted struct {
 	Ref   auction.Ref
 	// BeatenFor is the longest ago that the sender can have voted for a better firm bid.
 	BeatenFor time.Duration
-}
-
-// History is what one run of a relay can say of when others could have served a block's bids.
-type History struct {
-	Boot     uint64
-	Uptime   time.Duration
-	Answered []Answered
-	Copied   []Copied
-	// SinceOpening is set if the run began before the slot's bidding.
-	SinceOpening bool
-}
-
-// Answered says how long ago the sender last answered a pull from one run of a relay. A Boot of zero stands for any.
-type Answered struct {
-	Relay roster.RelayID
-	Boot  uint64
-	Age   time.Duration
-}
-
-// Copied says how long ago the sender was first asked to hold a bid.
-type Copied struct {
-	ID  auction.Hash
-	Age time.Duration
 }
 
 // Fetch asks a holder for a payload.
@@ -189,6 +171,8 @@ type ClaimVote struct {
 	Claimed Claimed
 	// Pledges are those of the claim that it answers.
 	Pledges []auction.Pledge
+	// Kept is set if the claim's sale is on the voter's disk. If not, another vote follows once it is.
+	Kept bool
 }
 
 // PublishFor asks a peer to publish a block through its own beacon nodes. For a claimed

@@ -42,7 +42,9 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 		n.unwrap(e.From, e.Message, e.Payload)
 	case Observed:
 		n.feed = abilitiesOf(e.View)
-		n.gossip.Observe(e.View)
+		if n.gossip.Observe(e.View); e.View.Publishes() {
+			n.delivery.HeardChain(n.window.Newest())
+		}
 		n.outdateCheckpoint()
 
 	case Offer:
@@ -75,8 +77,8 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 		n.delivery.Examined(e.Examine, e.Verdict)
 	case ReadBack:
 		n.delivery.ReadBack(e.Request, e.Slot, e.BlockHash, e.Builder, e.Nth)
-	case Recalled:
-		n.delivery.Recalled(e.Slot, e.BlockHash)
+	case SaleSynced:
+		n.delivery.SaleSynced(e.Keep, e.Synced)
 	case Kept:
 		n.delivery.Kept(e.Sale)
 	case LookedUp:
@@ -206,14 +208,14 @@ type Liened struct {
 // Sighted is one beacon node's answer to a Look.
 type Sighted struct{ Sighting delivery.Sighting }
 
-// Recalled completes a delivery.Recall.
-type Recalled struct {
-	Slot      auction.Slot
-	BlockHash auction.Hash
+// SaleSynced completes a delivery.Keep. Both rosters' nodes may hear of it, as they share the disk.
+type SaleSynced struct {
+	Keep   delivery.Keep
+	Synced bool
 }
 
 // Kept gives back what an earlier run's delivery.Keep has stored.
-type Kept struct{ Sale message.Sale }
+type Kept struct{ Sale delivery.KeptSale }
 
 // ReadBack fetches a builder's own bid, from any slot.
 type ReadBack struct {

@@ -41,7 +41,6 @@ func (n gossiped) Describe(to roster.RelayID, pull *message.Pull, state *message
 	} else {
 		state.Claims = n.delivery.Claims()
 	}
-	n.delivery.Answered(to, state.Asked)
 	state.Paxos = n.handover.State()
 }
 

@@ -128,7 +128,9 @@ func New(config Config, now Time) *Node {
 	n.headers.Notes = n.delivery
 	n.replication = replication.New(h, n.window, n.gossip.Visibility, forReplication{n}, config.BytesPerSecond)
 	n.lanes = lanes.New(h, n.window, forLanes{n})
-	n.delivery.Lodged = n.config.Lodged
+	if n.delivery.Lodged = config.Lodged; config.ChainSlot > 0 {
+		n.delivery.HeardChain(config.ChainSlot)
+	}
 	n.admission = admission.New(h, admission.Config{
 		Window: n.window, Gossip: n.gossip, Replicator: n.replication, Lanes: n.lanes, Foreign: n.foreign, Claimed: n.delivery.Claimed, CloseAt: config.CloseAt,
 		PledgeFailed: n.collateral.Failed, WhyNotTake: func(bid auction.Bid) *auction.Refusal { return n.grounds(&bid).WhyNotTake(&bid) },
@@ -193,7 +195,6 @@ func (n *Node) handlePayload(from host.Route, m message.Message, bid *auction.Bi
 		}
 		bid = bid.Marked(m.Raises)
 		n.delivery.Vouched(bid)
-		n.delivery.Copied(bid)
 		n.replication.OnCopy(m, bid)
 	default:
 		n.delivery.ReceivePayload(from, m, bid)

@@ -29,8 +29,6 @@ func (v forReplication) WhyNotAcknowledge(key auction.Key) *auction.Refusal {
 	return nil
 }
 
-func (v forReplication) Withdrawn(bid *auction.Bid) { v.n.delivery.Withdrawn(bid) }
-
 func (v forReplication) Merge(bid *auction.Bid, visibleAt time.Duration) {
 	v.n.gossip.Merge(bid, visibleAt, nil)
 }

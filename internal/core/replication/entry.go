@@ -74,7 +74,6 @@ func (r *Replicator) Pledge(upload Upload, holders placement.Placement) {
 // Withdraw says that Start will not follow Stage, so that no relay waits for the bid. It may be tried again later.
 func (r *Replicator) Withdraw(bid *auction.Bid) {
 	r.stamps.Withdraw(bid.StepID())
-	r.node.Withdrawn(bid)
 }
 
 // Start replicates a valid bid of an auction in the window, and answers the request when that is done.

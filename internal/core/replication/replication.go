@@ -80,8 +80,6 @@ type Upload struct {
 type Node interface {
 	// Merge puts a bid in its auction's register.
 	Merge(bid *auction.Bid, visibleAt time.Duration)
-	// Withdrawn hears of a staged bid that this relay does not vouch for.
-	Withdrawn(*auction.Bid)
 	// Vote reports whether this relay may vote in an auction, and if so notes that it has.
 	Vote(auction.Key) bool
 	// WhyNotAcknowledge says why a bid that has been saved in an auction would not be served.

@@ -50,8 +50,6 @@ func newRelay(id roster.RelayID) *relay {
 	return r
 }
 
-func (*relay) Withdrawn(*auction.Bid) {}
-
 func (*relay) WhyNotAcknowledge(auction.Key) *auction.Refusal { return nil }
 
 func (*relay) Vote(auction.Key) bool { return true }

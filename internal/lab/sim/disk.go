@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/repair/repairtest"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 )
@@ -34,9 +35,8 @@ type disk struct {
 	wholeFrom auction.Slot
 	mark      uint64
 	// proofs outlast even a wipe here, since no stale one may do harm.
-	proofs      repairtest.Proofs
-	sales       []keptSale
-	perhapsSold []*bid
+	proofs repairtest.Proofs
+	sales  []delivery.KeptSale
 	// saleTime, if set, is how long a sale takes to sync.
 	saleTime time.Duration
 	// listed counts the bids in its inventories.
@@ -212,9 +212,20 @@ func (p *process) lookUp(lookup delivery.Lookup) {
 	found := node.LookedUp{Lookup: lookup}
 	found.OnDisk, found.Staged = p.copiesOf(lookup.Slot, lookup.BlockHash)
 	if row := p.deliveredRow(lookup); row != nil {
-		found.Delivered = row.ID
+		found.Delivered, found.Lookup.Settled = row.ID, row.valueStated
 	}
+	found.Lookup.RefilledAt = p.refilledAt()
 	p.stepAfter(p.diskTime(ms/4), found)
+}
+
+// refilledAt is what repair would say. Where that does not run, no loss is ever made good.
+func (p *process) refilledAt() *auction.Slot {
+	if p.repairer != nil && p.repairer.machine.WholeFrom() != repair.Refilling {
+		return new(p.repairer.machine.WholeFrom())
+	} else if p.repairer == nil && p.disk.damaged.absentSince(-time.Hour) {
+		return new(auction.Slot(0))
+	}
+	return nil
 }
 
 func (p *process) copiesOf(slot auction.Slot, block auction.Hash) (valid, staged []*auction.Bid) {

@@ -18,6 +18,9 @@ type execution struct {
 	// importer is the first run to learn that its node has imported it.
 	importer   *process
 	importedAt time.Duration
+	// keptBy have synced its sale, and hasRow is set once some relay has recorded it.
+	keptBy []*relay
+	hasRow bool
 }
 
 // answerOfBadPayload gives the habits of Prysm, Teku and Lighthouse in turn.

@@ -1,21 +1,16 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/stretchr/testify/require"
 )
 
-// A change to the core may play these seeds differently. A sweep from any then finds others.
+// These once recorded a value that was not signed. A change to the core may play them differently, so stories cover each cause too.
 func TestNoFailedBidIsRecordedAsDeliveredInTurmoil(t *testing.T) {
-	var breach error
-	for _, seed := range []uint64{1500041000565, 1500042003181, 1750042002150} {
+	for _, seed := range []uint64{255, 1500041000565, 1500042003181, 1750042002150} {
 		for _, v := range Run(seed, Trace{}).Violations {
-			if v.Property == Recorded {
-				breach = errors.Join(breach, errors.New(v.String()))
-			}
+			require.NotEqual(t, Recorded, v.Property, "seed %d: %v", seed, v)
 		}
 	}
-	knownbug.Expect(t, "M12", breach)
 }

@@ -47,7 +47,7 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a claim needs a quorum", OneBlock, "delivery/claim.go",
-		"v.won = d.Roster.IsQuorum(v.votes.Unexpired(d.Now))", "v.won = len(v.votes) > 1",
+		"d.Roster.IsQuorum(v.votes.Unexpired(d.Now)) && d.isKept(v)", "len(v.votes) > 1",
 	},
 	{
 		"a recovering voter grants no claim", OneBlock, "delivery/claim.go",
@@ -90,16 +90,16 @@ var deliveryMutants = []mutant{
 		"if m.Verdict.IsImported() {", "if m.Verdict.IsPublic() {",
 	},
 	{
-		"the record is the bid that was served", Recorded, "delivery/record.go",
-		"cmp.Or(d.lastOffered(s), s.bids[0])", "cmp.Or(s.bids[0], d.lastOffered(s))",
+		"a value that was never offered is ruled out", Recorded, "delivery/offers.go",
+		"return s.wasGiven(bid) || !accounted", "return s.wasGiven(bid) || !accounted || len(s.bids) > 1",
 	},
 	{
 		"a staged copy is no bid", Recorded, "delivery/locate.go",
 		"s.confirm(replica{from, &reply.Staged[i]}, now)", "s.add(&reply.Staged[i]); s.confirm(replica{from, &reply.Staged[i]}, now)",
 	},
 	{
-		"a silent relay may have served the best bid", Recorded, "delivery/record.go",
-		"cmp.Or(d.lastOffered(s), s.bids[0])", "cmp.Or(s.best(s.wasServed), s.bids[len(s.bids)-1])",
+		"a silent relay may have served the best bid", Recorded, "delivery/offers.go",
+		"accounted := d.everyRelay(s.remembers)", "accounted := d.Roster.IsQuorum(s.remembers)",
 	},
 	{
 		"a copy says that its bid is a raise", Recorded, "node/node.go",
@@ -115,7 +115,7 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a silent relay may have served its raise", Recorded, "delivery/offers.go",
-		"slices.ContainsFunc(o.Servers, absent)", "slices.ContainsFunc(o.Servers[:0], absent)",
+		"slices.ContainsFunc(s.offer(bid).Servers, absent)", "slices.ContainsFunc(s.offer(bid).Servers[:0], absent)",
 	},
 	{
 		"a checkpoint has the notes", Recorded, "gossip/checkpoint.go",
@@ -127,10 +127,22 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a row says that its value is inferred", Recorded, "delivery/record.go",
-		"Inferred: d.infers(r, bid), ", "",
+		"row.Sure = isOne(offered, valueOf) && (", "row.Sure = (",
 	},
 	{
-		"a relay that has gone silent serves while it is fresh", Recorded, "delivery/absent.go",
-		"firstCopy - freshness.Limit - drift(freshness.Limit)", "firstCopy",
+		"wiped disks may have had another value", Recorded, "delivery/record.go",
+		"len(valid) > 0 && d.knowsEveryBid(s))", "len(valid) > 0)",
+	},
+	{
+		"a staged copy's value is no guess", Recorded, "delivery/record.go",
+		"offered[0], worth.Least, true,", "offered[0], offered[0].Rank.Value, true,",
+	},
+	{
+		"a payload waits for its sale to be on disk", Recorded, "delivery/keep.go",
+		"keepPatience = revealBy - minHeadStart", "keepPatience = 0",
+	},
+	{
+		"a voter takes back its sales", Recorded, "node/events.go",
+		"n.delivery.Kept(e.Sale)", "",
 	},
 }

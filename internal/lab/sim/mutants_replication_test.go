@@ -18,9 +18,9 @@ var replicationMutants = []mutant{
 		"!w.Staged || r.PayloadDue(w.Slot) > 0", "true",
 	},
 	{"a staged copy acknowledges nothing", Durable, "replication/voter.go", "; !m.Write.Staged {", "; true {"},
-	{"a row from staged copies names no payload", Recorded, "delivery/record.go", ", TraceOnly: true", ""},
-	{"a row from staged copies guesses no builder", Recorded, "delivery/unmarked.go", "held.bid.Rank != first.Rank", "false"},
-	{"a Gloas block names its unmarked copy", Recorded, "delivery/unmarked.go", "!d.hasEnvelope(r.search.question.Slot) ||", "true ||"},
+	{"a row from staged copies names no payload", Recorded, "delivery/record.go", "worth.Least, true, row.Sure", "worth.Least, false, row.Sure"},
+	{"a row from staged copies guesses no builder", Recorded, "delivery/record.go", "!s.wasAccepted(bid) }", "s.wasAccepted(bid) }"},
+	{"a Gloas block names its unmarked copy", Recorded, "delivery/record.go", "return d.hasEnvelope(bid.Key.Slot) || ", "return "},
 	{
 		"a bid is served only once most regions hold it", Durable, "replication/voter.go",
 		"f.receipts.Stored(r.Roster.Majority())", "f.receipts.Stored(1)",

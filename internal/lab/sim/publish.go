@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -31,6 +30,7 @@ func (p *process) publish(job delivery.Publish) {
 		return
 	}
 	w.checkRelease(p, signed, job.Bid)
+	w.checkKept(p, signed)
 	signed.publications++
 	verdict, wait := p.judge(signed, job.Bid), w.between(2*ms, 30*ms)
 	switch {
@@ -126,55 +126,5 @@ func (w *world) noteServed(p *process, served *auction.Bid) {
 	if served != nil {
 		w.ledger.find(served).served = true
 		p.stepAfter(0, node.Served{Bid: served})
-	}
-}
-
-// recordedAs returns the bid that a row names. One with no ID states only a trace, which is true if a valid bid has it.
-func (l *ledger) recordedAs(row delivery.Delivered) *bid {
-	named := l.find(row.Bid)
-	if !row.TraceOnly {
-		return named
-	}
-	twins := slices.DeleteFunc(slices.Clone(l.byBlock[named.Rank.BlockHash]), func(b *bid) bool { return b.Key != named.Key || b.Rank != named.Rank })
-	return twins[max(slices.IndexFunc(twins, func(b *bid) bool { return b.flaw == nil }), 0)]
-}
-
-// checkRecord judges the bid that a relay records for a published block.
-func (w *world) checkRecord(p *process, row delivery.Delivered) {
-	signed, recorded := w.ledger.released[turnOf(row.Bid.Key)], w.ledger.recordedAs(row)
-	w.logf("%v records %v", p, recorded)
-	w.ledger.recorded = append(w.ledger.recorded, recorded)
-	recorded.valueStated = recorded.valueStated || !row.Contested
-	if recorded.recorder == nil {
-		recorded.recorder, recorded.recordedAt = p.relay, w.now
-	}
-	if recorded.flaw != nil || signed.badPayload {
-		w.violate(Recorded, "%v recorded %v, which is invalid", p, recorded)
-	}
-	if w.ledger.signed[signed.turn()] > 1 || signed.stray {
-		return
-	}
-	since := signed.firstSentAt
-	side := w.side(p.relay, since)
-	intact := func(r *relay) bool { return side(r) && r.disk.damaged.absentSince(signed.bid.offeredAt) }
-	present := func(r *relay) bool { return side(r) && r.runningSince(w.slotStart(signed.Slot-1)-clockError) }
-	// A later offer of one block is lower only if it replaces the earlier.
-	replaces := recorded.builder == signed.bid.builder && signed.bid.sequence != 0 && recorded.sequence > signed.bid.sequence && (recorded.served || recorded.announced)
-	switch {
-	case !signed.broadcast && !signed.swallowed || recorded.Rank.BlockHash != signed.BlockHash:
-		w.violate(Recorded, "%v recorded %v, which was not published", p, recorded)
-	case row.Contested && len(w.ledger.byBlock[signed.BlockHash]) == 1:
-		w.violate(Recorded, "%v states no value for %v, whose block was bid once", p, recorded)
-	case !row.Inferred && recorded.Rank.Value != signed.bid.Rank.Value:
-		w.violate(Recorded, "%v is sure of %v, but the proposer signed %v", p, recorded, signed.bid)
-	case !w.net.stormy.absentSince(since) || w.net.off || w.rosters.changing:
-	case signed.bid.Rank.Beats(&recorded.Rank) && !replaces && w.isQuorum(intact):
-		w.violate(Recorded, "%v recorded %v, but the proposer signed %v", p, recorded, signed.bid)
-	case !recorded.served && signed.bid.served && w.steadySince(since-settleTime) && !slices.ContainsFunc(w.relays, func(r *relay) bool { return !present(r) }):
-		w.violate(Recorded, "%v recorded %v, which no relay served", p, recorded)
-	case recorded.overpays && recorded.acked() && !recorded.announced && signed.bid.announced && w.steadySince(since-settleTime) && w.isQuorum(intact):
-		w.violate(Recorded, "%v recorded %v, which no relay announced", p, recorded)
-	case len(w.ledger.byBlock[signed.BlockHash]) > 1:
-		w.count("checked: record of a block bid twice")
 	}
 }

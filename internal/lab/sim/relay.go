@@ -119,6 +119,8 @@ type process struct {
 	// vouchesFrom and claimedSlot are what it last told a peer.
 	vouchesFrom, claimedSlot   auction.Slot
 	vouchingSince, silentUntil time.Duration
+	// firstOnSale is what its beacon node said as it started, or the last slot of all if that was down.
+	firstOnSale auction.Slot
 }
 
 // request is a client waiting at a process.
@@ -143,7 +145,9 @@ func (r *relay) start() {
 		p.vouchesFrom, p.vouchingSince = r.process.vouchesFrom, w.now
 	}
 	r.release.highestRun = max(r.release.highestRun, p.offers.Newest)
-	p.keepForgotten()
+	if p.firstOnSale = p.askSlotOnSale(); !r.feed.soundSince(w.now) {
+		p.firstOnSale = math.MaxUint64
+	}
 	p.carrier, p.node = newCarrier(p), p.newEpochs()
 	r.process, r.memoryIntact = p, true
 	w.logf("%v starts, with slot %d on disk", r, r.disk.slot)
@@ -274,10 +278,6 @@ func (p *process) perform(effect host.Effect) {
 		p.examine(e)
 	case delivery.Keep:
 		p.keepSale(e)
-	case delivery.Recall:
-		p.recall(e)
-	case delivery.PerhapsDelivered:
-		p.recordPerhaps(e)
 	case delivery.Pin:
 		p.carrier.Pin(e.Bid.Ref())
 	case delivery.Delivered:

@@ -8,8 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
-	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 func TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver(t *testing.T) {
@@ -43,65 +42,99 @@ func TestABlockIsRecordedThoughEveryMachineLosesPowerAsItIsPublished(t *testing.
 	tell(t, func(s story) { require.NoError(t, s.publishAsAllLosePower()) })
 }
 
+func (s story) slowSales(g group, takes time.Duration) {
+	for _, r := range s.list(g) {
+		r.disk.saleTime = takes
+	}
+}
+
 func TestABlockIsRecordedThoughSlowDisksLosePowerAsItIsPublished(t *testing.T) {
 	tell(t, func(s story) {
-		for _, r := range s.relays {
-			r.disk.saleTime = 500 * ms
-		}
-		require.Error(t, s.publishAsAllLosePower(), "no relay can be sure")
-		require.Len(t, s.perhapsSold(), 1)
+		s.slowSales(everyone, 500*ms)
+		require.NoError(t, s.publishAsAllLosePower())
+		require.True(t, s.statesAValue())
 	})
 }
 
 func TestAnOrphanedBlockIsRecordedThoughSlowDisksLosePowerAsItIsPublished(t *testing.T) {
-	var breach error
 	tell(t, func(s story) {
-		for _, r := range s.relays {
-			r.disk.saleTime = 500 * ms
-		}
+		s.slowSales(everyone, 500*ms)
 		s.after(4*s.slotDuration, func() { delete(s.chain.head, 1) })
-		if err := s.publishAsAllLosePower(); len(s.perhapsSold()) == 0 {
-			breach = err
+		require.NoError(t, s.publishAsAllLosePower())
+	})
+}
+
+// No disk has the bid as valid, as none has a pledge.
+func TestAStagedBidIsRecordedThoughEveryMachineLosesPowerAsItIsPublished(t *testing.T) {
+	tell(t, func(s story) {
+		s.gloasFrom = 1
+		b := s.newBid(s.bidEarly().Key, 3000, honestBuilders)
+		s.runFor(staleLimit)
+		s.simulation = 400 * ms
+		s.offer(b, s.follower(usEast))
+		s.runFor(190 * ms)
+		for _, r := range s.list(isVoter) {
+			s.failDisk(r, 300*ms)
 		}
+		s.runFor(210 * ms)
+		s.offersProposer(s.follower(usEast), b)
+		s.killAll(only(b.entry))
+		s.runUntil(s.slotStart(b.Key.Slot))
+		signed := s.sign(b)
+		signed.Worth = auction.Span{}
+		s.publishAndDie(signed)
+		stopping(powerLoss).strike(s.world, (*relay).up, ms)
+		s.runFor(6 * s.slotDuration)
+		s.open(9)
+		s.runFor(3 * s.slotDuration)
+		require.Empty(t, s.list(func(r *relay) bool { return r.disk.holds(b) }))
+		s.recordedOnly(b)
+		require.True(t, s.statesAValue())
 	})
-	knownbug.Expect(t, "X11", breach)
 }
 
-// sellElsewhere has a bid's block go on the chain through another relay, and a region reboot in its slot.
-func (s story) sellElsewhere(meanwhile func()) error {
-	b := s.save(s.open(1), 5, usEast)
-	stopping(powerLoss).strike(s.world, in(tokyo), ms)
-	s.runFor(6 * s.slotDuration)
-	meanwhile()
-	for _, r := range s.voters(tokyo) {
-		r.process.stepAfter(0, node.Recalled{Slot: 1, BlockHash: b.Rank.BlockHash})
-	}
-	if s.runFor(3 * time.Second); len(s.perhapsSold()) > 0 {
-		return errors.New("a block that this network never sold has a delivered row")
-	}
-	return nil
-}
-
-func TestABlockSoldElsewhereHasNoRowAfterOneRebootAndACut(t *testing.T) {
+func TestABlockIsRecordedThoughNodesForgetItInALossOfPower(t *testing.T) {
 	tell(t, func(s story) {
-		require.NoError(t, s.sellElsewhere(func() { s.partition(in(euWest, euNorth), time.Minute) }))
+		signed := s.blockToSend()
+		s.deliver(signed, s.voters(usEast)[0], false)
+		s.runWhile(func() bool { return !signed.broadcast })
+		s.runFor(200 * ms)
+		stopping(powerLoss).strike(s.world, (*relay).up, ms)
+		signed.importTime, signed.takenBy, s.ledger.recorded = time.Hour, nil, nil
+		signed.bid.valueStated, signed.bid.recorder = false, nil // the row had yet to reach a disk
+		s.runFor(6 * s.slotDuration)
+		s.recordedOnly(signed.bid)
 	})
 }
 
-func TestABlockSoldElsewhereHasNoRowAfterOneRebootAndRestarts(t *testing.T) {
+func TestStalledDisksDoNotMakeADeliveryLate(t *testing.T) {
 	tell(t, func(s story) {
-		knownbug.Expect(t, "X11", s.sellElsewhere(func() {
-			stopping(crash).strike(s.world, in(euWest, euNorth), ms)
-			s.runFor(rejoinLimit)
-		}))
+		s.slowSales(everyone, time.Hour)
+		s.awaitDelivery(s.deliver(s.blockToSend(), s.follower(euWest), true))
 	})
 }
 
-func (s story) perhapsSold() (all []*bid) {
-	for _, r := range s.relays {
-		all = append(all, r.disk.perhapsSold...)
+// The block is on the chain through another relay, so only a guess from the chain could list it.
+func TestABlockSoldElsewhereHasNoRow(t *testing.T) {
+	for name, meanwhile := range map[string]func(story){
+		"after one reboot and a cut":    func(s story) { s.partition(in(euWest, euNorth), time.Minute) },
+		"after one reboot and restarts": func(s story) { stopping(crash).strike(s.world, in(euWest, euNorth), ms) },
+		"after every machine's reboot":  func(s story) { stopping(powerLoss).strike(s.world, (*relay).up, ms) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s story) {
+				signed := s.blockToSend()
+				signed.broadcast, s.ledger.released[signed.turn()] = true, signed
+				stopping(powerLoss).strike(s.world, in(tokyo), ms)
+				s.runFor(s.slotDuration)
+				meanwhile(s)
+				s.runFor(6 * s.slotDuration)
+				s.open(9)
+				s.runFor(3 * s.slotDuration)
+				require.False(t, signed.hasRow)
+			})
+		})
 	}
-	return slices.Compact(all)
 }
 
 func TestABlockIsRecordedThoughTheNodesLagAfterAPowerLoss(t *testing.T) {

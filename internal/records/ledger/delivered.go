@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,53 +15,41 @@ import (
 
 // The delivered blocks are a replicated table of rows, keyed by slot and block hash.
 
-// Deliver records a published block, and returns once a quorum has synced its row. If it fails, Run keeps trying.
-func (l *Ledger) Deliver(bid *auction.Bid) error {
-	return l.record(context.Background(), bid, reportMark)
+// Sale is what a relay has found out about a published block.
+type Sale struct {
+	Bid *auction.Bid
+	// Value is what the proposer signed if Sure is set, and otherwise a guess.
+	Value auction.Value
+	Sure  bool
+	// TraceOnly is set if Bid may be a spoilt twin of the one delivered. Its row has no ID.
+	TraceOnly bool
 }
 
-// Infer is Deliver for a block that could have been signed at another of its values.
-func (l *Ledger) Infer(bid *auction.Bid) error {
-	return l.record(context.Background(), bid, inferenceMark)
-}
-
-// Contest is Infer for a block that is known at another value, which may have been served.
-func (l *Ledger) Contest(bid *auction.Bid) error {
-	return l.record(context.Background(), bid, contestMark)
-}
-
-// Estimate is Deliver for a block of which a better bid may have been served. The relay that did so then raises the row.
-func (l *Ledger) Estimate(bid *auction.Bid) error {
-	return l.record(context.Background(), bid, estimateMark)
-}
-
-// EstimateTrace is Estimate for a copy that may be a spoilt twin of the one delivered. Its row has no ID.
-func (l *Ledger) EstimateTrace(bid *auction.Bid, contested bool) error {
-	row, err := rowOf(bid)
+// Sold records a published block, and returns once a quorum has synced its row. If it fails, Run keeps trying.
+func (l *Ledger) Sold(sale Sale) error {
+	row, err := rowOf(sale.Bid)
 	if err != nil {
 		return err
 	}
-	if row.ID, row.ReceivedMs = (auction.Hash{}), estimateMark; contested {
-		row.ReceivedMs = contestMark
+	if row.Rank.Value, row.ReceivedMs = sale.Value, likelyMark; sale.Sure {
+		row.ReceivedMs = sureMark
+	}
+	if sale.TraceOnly {
+		row.ID = auction.Hash{}
 	}
 	return l.save(context.Background(), &row)
 }
 
-// Suppose is Deliver for a public block that another relay may have sold. Any other row replaces it.
-func (l *Ledger) Suppose(bid *auction.Bid, contested bool) error {
-	if contested {
-		return l.record(context.Background(), bid, supposedContestMark)
-	}
-	return l.record(context.Background(), bid, supposedMark)
+// Deliver is Sold for a bid that is known to be the one signed.
+func (l *Ledger) Deliver(bid *auction.Bid) error {
+	return l.Sold(Sale{Bid: bid, Value: bid.Rank.Value, Sure: true})
 }
 
-func (l *Ledger) record(ctx context.Context, bid *auction.Bid, mark int64) error {
-	row, err := rowOf(bid)
-	if err != nil {
-		return err
-	}
-	row.ReceivedMs = mark
-	return l.save(ctx, &row)
+// Settled reports whether a block has a row here that states a value. A row that an earlier release has listed so is left as it is.
+func (l *Ledger) Settled(slot auction.Slot, blockHash auction.Hash) bool {
+	record, _ := l.delivered.Get(blockKey(slot, blockHash)) // the block is then recorded once more
+	row, err := decodeRow(record)
+	return err == nil && !row.isNotice() && !row.IsSupposed() && !row.IsContested()
 }
 
 // DeliveredID names the bid under which this relay knows a block to be delivered. It is zero if there is none.
@@ -100,31 +89,40 @@ func deliveredKey(record []byte) ([]byte, bool) {
 	return blockKey(row.Key.Slot, row.Rank.BlockHash), err == nil
 }
 
-// A delivered block's row has one of these in place of a time.
+// A delivered block's row has one of these in place of a time. Only the two that are explained are still written.
 const (
 	supposedContestMark = iota - 4
 	supposedMark
 	noticeMark
-	// estimateMark is on the best bid that is known to be valid, when a better one may have been served.
 	estimateMark
-	// reportMark is on the only value at which the block can have been signed.
-	reportMark
-	// inferenceMark is on the last of several that the proposer can have been served.
+	// sureMark is on the only value at which the block can have been signed.
+	sureMark
 	inferenceMark
-	// contestMark is on an inference that another known value contradicts.
-	contestMark
+	// likelyMark is on a guess, which is never listed as the row's value.
+	likelyMark
 )
 
-var leastSureFirst = []int64{supposedMark, supposedContestMark, noticeMark, estimateMark, inferenceMark, contestMark, reportMark}
+var leastSureFirst = []int64{supposedMark, supposedContestMark, noticeMark, estimateMark, inferenceMark, likelyMark, sureMark}
+
+// isNotice reports whether an earlier release wrote the row to say only that its block was published. It is in no answer: see adoptNotices.
+func (r *Row) isNotice() bool { return r.ReceivedMs == noticeMark }
+
+// list returns the list in which a delivered block's row is indexed.
+func (r *Row) list() Kind {
+	if r.isNotice() {
+		return noticed
+	}
+	return Delivered
+}
 
 // IsInferred reports whether a delivered block may have been signed at another of the values at which it was bid.
 func (r *Row) IsInferred() bool {
 	return r.IsSupposed() || r.IsContested() || r.ReceivedMs == estimateMark || r.ReceivedMs == inferenceMark
 }
 
-// IsContested reports whether another value is known to have been on offer, so that none may be stated.
+// IsContested reports whether the row's value is a guess, so that none may be stated.
 func (r *Row) IsContested() bool {
-	return r.ReceivedMs == contestMark || r.ReceivedMs == supposedContestMark
+	return r.ReceivedMs == likelyMark || r.ReceivedMs == supposedContestMark
 }
 
 // IsSupposed reports whether nobody knows that this network sold a public block.
@@ -132,11 +130,13 @@ func (r *Row) IsSupposed() bool {
 	return r.ReceivedMs == supposedMark || r.ReceivedMs == supposedContestMark
 }
 
-// compareTruth puts the truer of two rows of one block first: the surer, and then the higher estimate or else the lower.
+// compareTruth puts the truer of two rows of one block first: the surer, then one that names a valid bid, and then the higher estimate or else the lower.
 func compareTruth(a, b *Row) int {
 	order := a.Rank.Compare(&b.Rank)
 	if a.ReceivedMs <= estimateMark {
 		order = -order
+	} else if unnamed := (auction.Hash{}); (a.ID == unnamed) != (b.ID == unnamed) {
+		order = b.ID.Compare(a.ID)
 	}
 	return cmp.Or(cmp.Compare(slices.Index(leastSureFirst, b.ReceivedMs), slices.Index(leastSureFirst, a.ReceivedMs)), order)
 }
@@ -196,4 +196,18 @@ func (l *Ledger) adopt(rows []Row) error {
 		id, err := l.DeliveredID(row.Key.Slot, row.Rank.BlockHash)
 		return err != nil || id == row.ID
 	}))
+}
+
+// adoptNotices lists the blocks that an earlier release had published, and had yet to record when it stopped.
+func (l *Ledger) adoptNotices() error {
+	notices, err := l.table.find(Query{Kind: noticed, Newest: math.MaxUint64, Limit: maxScan / 2})
+	var records [][]byte
+	for _, row := range notices {
+		row.ReceivedMs = likelyMark
+		records = append(records, row.encode())
+	}
+	if len(records) == 0 {
+		return err
+	}
+	return l.delivered.Absorb(records)
 }

@@ -8,6 +8,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"sync"
@@ -68,7 +69,6 @@ type Ledger struct {
 	refused atomic.Uint64
 
 	unsaved unsaved
-	served  served
 	// firstSlot had not gone on sale when this run began.
 	firstSlot auction.Slot
 	// indexing is held for each step of indexSome.
@@ -101,10 +101,10 @@ func Open(config Config) (*Ledger, error) {
 		config: config, delivered: delivered, table: table{delivered.DB()},
 		asking: make(chan struct{}, maxAsking), answering: make(chan struct{}, 1),
 		budget: rate.NewLimiter(budgetPerSecond, budgetBurst), indexFrom: math.MaxUint64, firstSlot: config.Closed() + openSlots,
-		unsaved: unsaved{records: map[string]bool{}}, served: served{best: map[auction.Hash]Row{}},
+		unsaved: unsaved{records: map[string]bool{}},
 	}
 	l.doubted.Store(l.isRefilling())
-	if err := l.adoptRows(); err != nil {
+	if err := errors.Join(l.adoptRows(), l.adoptNotices()); err != nil {
 		config.Logger.Warn("could not share the ledger's older rows; they are still listed, and the next start tries again", "error", err)
 	}
 	queryCall.Handle(config.Peers, l.handleQuery)

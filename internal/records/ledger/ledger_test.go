@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -210,7 +211,7 @@ func TestARowWithNoIDStandsForTheValidBidOfItsRank(t *testing.T) {
 	sold, dearer := *spoilt, *spoilt
 	sold.ID = auction.Hash{2}
 	dearer.ID, dearer.Rank.Value = auction.Hash{1}, auction.Wei(11)
-	require.NoError(t, r.EstimateTrace(spoilt, false))
+	require.NoError(t, r.Sold(Sale{Bid: spoilt, Value: spoilt.Rank.Value, Sure: true, TraceOnly: true}))
 	require.Equal(t, []int64{10}, n.find(Delivered, unfiltered))
 	id, err := r.DeliveredID(5, sold.Rank.BlockHash, &dearer, &sold)
 	require.NoError(t, err)
@@ -318,24 +319,28 @@ func (n *network) rebid(slot auction.Slot, values []uint64, holders ...int) (bid
 	return bids
 }
 
-func TestVotersRecordABlockWhosePublisherDied(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		n := newNetwork(t)
-		bids := n.rebid(5, []uint64{10, 30, 20}, 0, 1)
-		require.NoError(t, n.relays[0].Notice(t.Context(), bids[0]))
-		n.links.Settle(t)
-		n.links.SetDown(true, 0)
-		now := time.Now()
-		seenAt := n.relays[2].settleNotices(t.Context(), nil, now)
-		require.Empty(t, n.find(Delivered, unfiltered), "the publisher may yet report")
-		n.relays[2].settleNotices(t.Context(), seenAt, now.Add(noticePatience))
-		require.Equal(t, []int64{30}, n.find(Delivered, unfiltered), "the proposer may have been served the best")
+// marked stores a row as an earlier release did.
+func (l *Ledger) marked(mark int64) func(*auction.Bid) error {
+	return func(bid *auction.Bid) error {
+		row, err := rowOf(bid)
+		row.ReceivedMs = mark
+		return errors.Join(err, l.save(context.Background(), &row))
+	}
+}
 
-		require.NoError(t, n.relays[1].Deliver(bids[2]))
-		require.NoError(t, n.relays[1].Notice(t.Context(), bids[0]))
-		require.Equal(t, []int64{20}, n.find(Delivered, unfiltered))
-		require.Empty(t, n.relays[1].settleNotices(t.Context(), nil, now))
-	})
+func TestAnEarlierReleasesNoticeBecomesARow(t *testing.T) {
+	n := newNetwork(t)
+	bids, r := n.rebid(5, []uint64{10, 20}), n.relays[0]
+	require.NoError(t, r.marked(noticeMark)(bids[0]))
+	require.Empty(t, n.find(Delivered, unfiltered))
+	require.NoError(t, r.Close())
+	n.start(0, r.config.Dir)
+	row, found := n.relays[0].DeliveredIn(5)
+	require.True(t, found && row.IsContested())
+	require.False(t, n.relays[0].Settled(5, bids[0].Rank.BlockHash))
+	require.NoError(t, n.relays[0].Deliver(bids[1]))
+	require.Equal(t, []int64{20}, n.find(Delivered, unfiltered))
+	require.True(t, n.relays[0].Settled(5, bids[0].Rank.BlockHash))
 }
 
 func TestAWipedVoterDoesNotAnswerForDeliveredBlocks(t *testing.T) {
@@ -425,21 +430,13 @@ func TestAPageGoesPastItsFirstSlot(t *testing.T) {
 	require.Equal(t, []int64{23, 22, 21, 20, 13, 12}, page(6, 6))
 }
 
-func TestTheRelayThatServedABetterBidRaisesAnEstimate(t *testing.T) {
+func TestAGuessThatNamesAValidBidReplacesOneThatNamesNone(t *testing.T) {
 	n := newNetwork(t)
-	doubted, sure := n.rebid(5, []uint64{10, 30}), n.rebid(6, []uint64{11, 31})
-	for _, bid := range slices.Concat(doubted, sure) {
-		n.relays[2].Served(bid)
+	bid := n.bid(5, 0, 10)
+	for _, sale := range []Sale{{Bid: bid, TraceOnly: true}, {Bid: bid, Value: bid.Rank.Value}, {Bid: bid, TraceOnly: true}} {
+		require.NoError(t, n.relays[0].Sold(sale))
 	}
-	n.links.SetDown(true, 2)
-	require.NoError(t, n.relays[0].Estimate(doubted[0]))
-	require.NoError(t, n.relays[0].Deliver(sure[0]))
-	require.Equal(t, []int64{11, 10}, n.find(Delivered, unfiltered))
-
-	n.links.SetDown(false, 2)
-	require.NoError(t, n.relays[2].delivered.Pull(t.Context(), 0))
-	n.relays[2].raiseEstimates(t.Context())
-	require.Equal(t, []int64{11, 30}, n.find(Delivered, unfiltered))
+	require.Equal(t, []int64{10}, n.find(Delivered, unfiltered))
 }
 
 func TestARowSaysThatItsValueIsInferredUntilSomeRelayIsSure(t *testing.T) {
@@ -450,14 +447,14 @@ func TestARowSaysThatItsValueIsInferredUntilSomeRelayIsSure(t *testing.T) {
 		given, row int
 		inferred   bool
 	}{
-		{n.relays[0].Estimate, 1, 1, true},
-		{n.relays[1].Infer, 2, 2, true},
-		{n.relays[2].Infer, 0, 0, true},
-		{n.relays[0].Infer, 2, 0, true},
-		{n.relays[2].Contest, 2, 2, true},
-		{n.relays[0].Infer, 0, 2, true},
+		{n.relays[0].marked(estimateMark), 1, 1, true},
+		{n.relays[1].marked(inferenceMark), 2, 2, true},
+		{n.relays[2].marked(inferenceMark), 0, 0, true},
+		{n.relays[0].marked(inferenceMark), 2, 0, true},
+		{n.relays[2].marked(likelyMark), 2, 2, true},
+		{n.relays[0].marked(inferenceMark), 0, 2, true},
 		{n.relays[1].Deliver, 1, 1, false},
-		{n.relays[2].Infer, 0, 1, false},
+		{n.relays[2].marked(inferenceMark), 0, 1, false},
 	} {
 		require.NoError(t, c.record(bids[c.given]))
 		rows, err := n.relays[follower].Find(t.Context(), All(Delivered))

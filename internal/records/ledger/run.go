@@ -19,22 +19,16 @@ func (l *Ledger) Run(ctx context.Context) {
 	defer syncing.Wait()
 	syncing.Go(func() { l.delivered.Run(ctx) })
 	syncing.Go(func() { l.keepSaving(ctx) })
-	syncing.Go(func() { l.watchNotices(ctx) })
 	syncing.Go(func() { l.watchMissed(ctx) })
 	syncing.Go(func() { l.watchLapses(ctx) })
 	syncing.Go(func() { l.watchTraces(ctx) })
 	var tended auction.Slot
-	var compared uint64
 	for range wait.Every(ctx, closePoll) {
 		if closed := l.config.Closed(); closed != tended {
 			tended = closed
 			l.tend(ctx, closed)
 		}
 		l.hasAllBids()
-		if digest := l.delivered.Digest(); digest != compared {
-			compared = digest
-			l.raiseEstimates(ctx)
-		}
 	}
 }
 

@@ -9,10 +9,8 @@ import (
 func TestASupposedSaleIsListedAsSuchUntilAnyRelayKnowsBetter(t *testing.T) {
 	n := newNetwork(t)
 	bid, r := n.bid(950, 0, 10, 0, 1), n.relays[0]
-	r.Served(bid)
 	for _, known := range []bool{false, true} {
-		require.NoError(t, r.Suppose(bid, false))
-		r.raiseEstimates(t.Context())
+		require.NoError(t, r.marked(supposedMark)(bid))
 		rows, err := n.relays[1].Find(t.Context(), All(Delivered))
 		require.NoError(t, err)
 		require.Len(t, rows, 1)
@@ -20,15 +18,15 @@ func TestASupposedSaleIsListedAsSuchUntilAnyRelayKnowsBetter(t *testing.T) {
 		id, err := r.DeliveredID(950, bid.Rank.BlockHash)
 		require.NoError(t, err)
 		require.Equal(t, known, id == bid.ID)
-		require.NoError(t, r.Infer(bid))
+		require.NoError(t, r.Sold(Sale{Bid: bid, Value: bid.Rank.Value}))
 	}
 }
 
 func TestASupposedSaleStaysContestedOnceAnyRelayKnowsAnotherValue(t *testing.T) {
 	n := newNetwork(t)
 	bid := n.bid(950, 0, 10, 0, 1)
-	for i, contested := range []bool{false, true, false} {
-		require.NoError(t, n.relays[0].Suppose(bid, contested))
+	for i, mark := range []int64{supposedMark, supposedContestMark, supposedMark} {
+		require.NoError(t, n.relays[0].marked(mark)(bid))
 		rows, err := n.relays[1].Find(t.Context(), All(Delivered))
 		require.NoError(t, err)
 		require.Len(t, rows, 1)

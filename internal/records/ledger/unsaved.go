@@ -14,7 +14,7 @@ import (
 
 const (
 	saveRetry = time.Second
-	// maxUnsaved is a notice and a report for each slot of a day.
+	// maxUnsaved is a guess and a sure row for each slot of a day.
 	maxUnsaved = 2 * 7200
 )
 
