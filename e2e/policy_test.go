@@ -79,9 +79,14 @@ func (n *network) requireEditsIgnored(t *testing.T, sh *shell) {
 			require.EqualValues(t, 20, n.payloadBid(t, relay, parent.Attributes).Message.Value)
 		}
 	}
+	edited, err := os.ReadFile(filepath.Join(n.Dir, "tokyo-1", "roster.toml"))
+	require.NoError(t, err)
+	sh.write("tokyo-1/roster.toml", "close_at = '-7s'\n"+string(edited))
 	require.NoError(t, n.breakNow(t, scenario.Kill, "tokyo-1")())
 	n.awaitReady(t, tokyo)
-	require.Equal(t, &eth.PaymentTerms{Wallet: ethtest.CoopWallet.String(), MaxStakeBid: 1000}, n.paymentTerms(t, tokyo, n.nextWithPreferences(t).Attributes))
+	parent := n.nextWithPreferences(t)
+	n.payWallet(t, tokyo, parent, 20*gwei).require(t, http.StatusOK)
+	require.Equal(t, &eth.PaymentTerms{Wallet: ethtest.CoopWallet.String(), MaxStakeBid: 1000}, n.paymentTerms(t, tokyo, parent.Attributes))
 	sh.run("roster withdraw --config tokyo-1/relay.toml")
 	n.awaitStatus(t, tokyo, func(s status.Status) bool { return !has(s, "edit_ignored") && s.Roster.Note == "" })
 }

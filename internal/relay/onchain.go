@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -16,6 +17,11 @@ import (
 func (r *Relay) URLs(slot auction.Slot) []string {
 	policy, _ := r.policies.In(slot)
 	return policy.URLs()
+}
+
+func (r *Relay) closeAt(slot auction.Slot) *time.Duration {
+	policy, _ := r.policies.In(slot)
+	return policy.Closing()
 }
 
 func (r *Relay) slotOnSale() auction.Slot { return r.network.SlotAt(r.wallClock()) + 1 }

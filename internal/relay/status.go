@@ -55,7 +55,7 @@ func (r *Relay) status() status.Status {
 	s.Sessions, s.Peers = r.transport.Connected(), r.rollCall.Peers(r.transport.Mismatches())
 	s.WireVersions = r.transport.Versions()
 	r.driver.inspect(func(l *membership.Epochs, _ node.Time) { s.Level = l.Levels() })
-	s.Terms = config.NewTerms(r.rosterFile.Load(), protocol.CloseAt, r.setup.Relay.Retention.Duration)
+	s.Terms = config.NewTerms(r.rosterFile.Load(), r.setup.Relay.Retention.Duration)
 	s.Terms.AddHistory(r.setup.Relay)
 	s.ClockAhead, s.SkewedClocks = status.InMillis(protocol.ClockAhead), []status.Skew{}
 	for _, skew := range protocol.Skewed {

@@ -61,8 +61,8 @@ type Config struct {
 	PledgeFailed func(host.RequestID, *auction.Bid, *auction.Refusal)
 	// WhyNotTake, if set, says why a bid could not be sold.
 	WhyNotTake func(auction.Bid) *auction.Refusal
-	// CloseAt, if set, is how long after its slot starts an auction takes bids.
-	CloseAt *time.Duration
+	// CloseAt, if set, says how long after a slot starts its auctions take bids, or gives nil for no limit. It must not block.
+	CloseAt func(auction.Slot) *time.Duration
 }
 
 // Counts are totals of the bids that came to this relay.

@@ -22,7 +22,9 @@ func TestNoBidIsTakenOnceTheClosingTimeMayHavePassed(t *testing.T) {
 		{-40 * ms, 70 * ms, auction.AuctionClosed},
 	} {
 		r := newRelay()
-		r.config.CloseAt, r.TimeDoubt = new(c.left-r.SlotStart(onSale.Slot)), func() message.TimeDoubt {
+		closeAt := c.left - r.SlotStart(onSale.Slot)
+		r.config.CloseAt = func(auction.Slot) *time.Duration { return &closeAt }
+		r.TimeDoubt = func() message.TimeDoubt {
 			return message.TimeDoubt{Earlier: max(-c.doubt, 0), Later: max(c.doubt, 0)}
 		}
 		request := r.offer(listed(1), 5)

@@ -86,10 +86,14 @@ func (a *Admission) take(offer Offer, arrived time.Duration) {
 }
 
 func (a *Admission) whyLate(slot auction.Slot, arrived time.Duration) *auction.Refusal {
-	if a.config.CloseAt == nil {
+	var closeAt *time.Duration
+	if a.config.CloseAt != nil {
+		closeAt = a.config.CloseAt(slot)
+	}
+	if closeAt == nil {
 		return nil
 	}
-	switch closing := a.SlotStart(slot) + *a.config.CloseAt + a.Now - arrived; {
+	switch closing := a.SlotStart(slot) + *closeAt + a.Now - arrived; {
 	case a.EarliestTime() > closing:
 		return pastClosing
 	case a.LatestTime() > closing:

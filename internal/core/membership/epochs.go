@@ -242,7 +242,7 @@ func (l *Epochs) add(held Epoch, saved node.Durable) *epoch {
 	t.Level, t.Untraced = max(t.Level, t.Seating.RisesTo, t.FirstLevel, level.Oldest), true
 	if t.lists(l.config.Node.Self, l.config.Key) && t.Level <= l.config.Offers.Newest {
 		config := l.config.Node
-		config.Roster, config.CloseAt, config.Saved, config.Seed = t.Members, t.CloseAt, saved, l.random.Uint64()
+		config.Roster, config.Saved, config.Seed = t.Members, saved, l.random.Uint64()
 		config.LaterInstalled = l.installed.Version > t.Version
 		if !t.isFirst() {
 			config.FoundBy = 0

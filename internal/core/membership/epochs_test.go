@@ -190,9 +190,8 @@ func TestAVoterSaysOnceThatItHasRecovered(t *testing.T) {
 // The successor is then the only file that an operator has to edit.
 func TestEditsOfAPlannedFileApplyToTheRosterInForce(t *testing.T) {
 	planned := fileOf(2)
-	planned.NotBefore, planned.CloseAt, planned.ReplaceAfter = 1000, new(-time.Second), time.Hour
+	planned.NotBefore, planned.ReplaceAfter = 1000, time.Hour
 	l := start(t, Config{Installed: planned, Saved: []Record{{Document: []byte{1}}}})
-	assert.Nil(t, l.latest().CloseAt, "it decides money, so it waits for the file to take over")
 	assert.Equal(t, time.Hour, l.latest().ReplaceAfter)
 
 	edited := *planned

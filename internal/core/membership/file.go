@@ -34,9 +34,8 @@ type File struct {
 	NotBefore auction.Slot
 	Members   *roster.Roster
 	// Keys holds each member's peer key. An id stands for one key, for good.
-	Keys    map[roster.RelayID][32]byte
-	Names   map[roster.RelayID]string
-	CloseAt *time.Duration
+	Keys  map[roster.RelayID][32]byte
+	Names map[roster.RelayID]string
 	// ReplaceAfter is how long a voter may be silent before it loses its seat. Zero is for ever.
 	ReplaceAfter time.Duration
 

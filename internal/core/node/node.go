@@ -53,8 +53,8 @@ type Config struct {
 	Lodged func(*auction.Rank) trust.Lodging
 	// Liens must be too. It returns those in force.
 	Liens func() []auction.Pledge
-	// CloseAt, if set, is how long after its slot starts an auction takes bids.
-	CloseAt *time.Duration
+	// CloseAt, if set, says how long after a slot starts its auctions take bids, or gives nil for no limit. It must not block.
+	CloseAt func(auction.Slot) *time.Duration
 	// BytesPerSecond is how fast payloads are expected to travel, which sets the patience for them.
 	BytesPerSecond int
 	// ChainSlot is the slot that the beacon nodes said was on sale.

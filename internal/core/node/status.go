@@ -49,8 +49,6 @@ type Status struct {
 	// Roster is for the caller to note which node this is.
 	Roster roster.Fingerprint
 	Newest auction.Slot
-	// CloseAt is the one in force.
-	CloseAt *time.Duration
 	// Staleness is the age of the relay's freshness for most regions.
 	Staleness time.Duration
 	Regions   []RegionStatus
@@ -101,7 +99,7 @@ func (n *Node) Ready(now Time) *auction.Refusal {
 // Status describes the node. It has no effects.
 func (n *Node) Status(now Time) Status {
 	n.begin(now)
-	status := Status{Newest: n.window.Newest(), CloseAt: n.config.CloseAt, Counts: n.counts()}
+	status := Status{Newest: n.window.Newest(), Counts: n.counts()}
 	status.Tasks = n.admission.Tasks() + n.replication.Tasks() + n.lanes.Tasks() + n.headers.Waiting() + n.delivery.Tasks()
 	status.Staleness = n.Now - n.gossip.FreshAt(n.gossip.SlotToServe())
 	status.Undeliverable = n.delivery.WhyNotDeliver(n.gossip.SlotToServe())

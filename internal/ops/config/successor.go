@@ -73,9 +73,6 @@ func (r *Roster) File() *membership.File {
 	for _, m := range r.Relays {
 		c.Keys[m.ID], c.Names[m.ID] = m.PeerKey, m.Name
 	}
-	if r.CloseAt != nil {
-		c.CloseAt = &r.CloseAt.Duration
-	}
 	return c
 }
 

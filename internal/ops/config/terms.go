@@ -10,17 +10,14 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
 )
 
-// Terms are the settings that every relay should share, and that the roster's fingerprint does not cover. They are given by key, as text.
+// Terms are the settings that every relay should share, as its own files have them. They are given by key, as text.
 type Terms map[string]string
 
 // NewTerms takes every key of a roster but its members and builders, so that it covers any key that
-// rosters gain. The relay reads closeAt and retention only as it starts, so the files may say otherwise.
-func NewTerms(file *Roster, closeAt *time.Duration, retention time.Duration) Terms {
+// rosters gain. The relay reads retention only as it starts, so its file may say otherwise.
+func NewTerms(file *Roster, retention time.Duration) Terms {
 	shared := *file
-	shared.Relays, shared.Builders, shared.Blocked, shared.CloseAt = nil, nil, nil, nil
-	if closeAt != nil {
-		shared.CloseAt = &tomlfile.Duration{Duration: *closeAt}
-	}
+	shared.Relays, shared.Builders, shared.Blocked = nil, nil, nil
 	var table map[string]any
 	text, err := toml.Marshal(shared)
 	if err != nil || toml.Unmarshal(text, &table) != nil {

@@ -9,12 +9,12 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
 )
 
-func TestTermsAreWhatIsInForceAndIgnoreTheOrderOfLists(t *testing.T) {
+func TestTermsIgnoreTheOrderOfLists(t *testing.T) {
 	terms := func(urls ...string) Terms {
 		return NewTerms(&Roster{
 			Name: "coop", Version: 2, Relays: []Member{{Name: "ada"}}, Builders: []Builder{{Name: "acme"}},
-			CloseAt: &tomlfile.Duration{Duration: time.Hour}, OnChainBuilder: &OnChainBuilder{URLs: urls},
-		}, new(time.Second), 0)
+			CloseAt: &tomlfile.Duration{Duration: time.Second}, OnChainBuilder: &OnChainBuilder{URLs: urls},
+		}, 0)
 	}
 	require.Equal(t, terms("a", "b"), terms("b", "a"))
 	require.Subset(t, terms("a"), Terms{"close_at": "1s", "retention": "for ever", "on_chain_builder.urls": "[a]"})

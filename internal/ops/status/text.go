@@ -37,9 +37,7 @@ func (s *Status) Write(out io.Writer) error {
 		fmt.Fprintf(w, "Stake\t%s\n", DescribeStake(*s.Stake))
 	}
 	for _, setting := range s.Agreed.Settings {
-		if s.Agreed.Unagreed == "" {
-			fmt.Fprintf(w, "Agreed\t%s\n", setting)
-		}
+		fmt.Fprintf(w, "Agreed\t%s\n", setting)
 	}
 	if s.PQKey != nil && s.PQKey.Problem == "" {
 		fmt.Fprintf(w, "PQ key\t%s is registered, as of slot %d\n", s.PQKey.Registered, s.PQKey.ReadAt)
