@@ -663,3 +663,14 @@ The silent mock nodes may have been one stall and not three, since a network's n
 | Many goroutines slow the check of blobs under the detector | No. Two blobs took 48 to 73 ms beside 0 to 3,000 that woke on timers |
 | `pauseCollector` changes the collector for the whole process | It does, in the roster's test. But that test's load began about two minutes after the stall |
 | Other tests with blobs get in the way | Not shown. The test passed one run beside three of them with `-race`, on two cores with `GOMAXPROCS=32`. Contention between 32 real cores was not tried |
+
+## Two roots on one parent hash
+
+These await a second reader.
+
+| Change | Reason |
+|---|---|
+| The simulator's `checkNotOverruled` and `checkServed` take a root's rivals from that root alone, if it shares its hash with another block of the same chain | Those are [two parents](late-blocks.md). Requests that name no root are judged as before, and `checkRootRefused` is new |
+| The simulator's Gloas proposers name a root that shares its hash | They named none. Late blocks have a new range of seeds, so that the old ones keep their chains |
+| `TestANodeThatSaysItDroppedEventsHasHadAGap` is replaced by two tests | It demanded that the stream end, which was [C18](bugs/c18-dropped-events.md). They demand the gap, the events after it, and a reorg inside it |
+| `TestAParentThatOnlyABackupEverHadIsNotServed` expects the word's root, and two tests of fork choice call the new reader | Their assertions are otherwise the same |

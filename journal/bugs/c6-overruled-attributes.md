@@ -37,3 +37,7 @@ Waiting whatever the node had announced also failed two stories that save a bid 
 
 **A bid that may have been saved does the same.** Seeds 1000041003268 and 1125041000040 fail `available` at c3ed6385, and pass if `undercuts` is taken out. In each a bid on wrong attributes was stored, and its builder got 503.
 In the first, one region of three had voted for it and another was dead. In the second two had, just before its relay heard the quorum. Other relays cannot tell that it got no 200, so they refuse. The check was left as it is.
+
+**A quorum that corrects itself was taken for a minority.** A tester (a model) had every node announce wrong withdrawals, and correct them straight after a bid. The voters had voted before they heard each other's tips, and those no longer had the announcement when they came.
+So each kept its note, and no lower bid was served. A tip now lists what its voter has corrected, and a note ends once a quorum has ever announced the auction.
+On five relays with no delay between them, 3 slots of 8 were refused without that list, and none of 8 with it. The story is `TestASlotIsSoldAfterEveryNodeHasCorrectedItsAttributes`. It showed nothing on links of the usual length, where a tip comes before a bid can.

@@ -188,12 +188,22 @@ func (f *follower) listen(following context.Context, trusted bool) (err error) {
 			f.markConnected()
 		}
 	}
-	f.update(func() {
-		f.feed.Connected = false
-		f.feed.Opened(f.network.SlotAt(time.Now()))
-	})
-	placing.Go(func() { f.placeHead(ctx, connect) })
+	stopPlacing := func() {}
+	afterGap := func() {
+		stopPlacing() // or a head from before the gap would count
+		asking, cancel := context.WithCancel(ctx)
+		stopPlacing = cancel
+		f.update(func() { f.feed.reopen(f.network.SlotAt(time.Now())) })
+		placing.Go(func() { f.placeHead(asking, connect) })
+	}
+	afterGap()
 	err = readEvents(stream, func(topic string, data []byte) (err error) {
+		if topic == droppedTopic { // the newest events follow, and no node repeats them on a new stream
+			f.logger.Warn("a beacon node has dropped some events", "node", f.feed.node.name)
+			afterGap()
+			f.reportChange()
+			return nil
+		}
 		f.update(func() {
 			switch err = f.feed.apply(f.network, topic, data); {
 			case errors.Is(err, errWrongTimestamp):

@@ -20,7 +20,7 @@ type FeedView struct {
 	Unvouching bool
 	// Missed is the last slot of which events may have come while nobody listened.
 	Missed Slot
-	// Openings has, for each slot and parent, at most one that is not abandoned.
+	// Openings has, for each slot and parent, at most one that is not abandoned. From Gloas on each root on the chain may have one.
 	Openings []Opening
 	// Words are about the openings, and about the auctions that only peers have announced.
 	// One of those has none while the nodes are still being asked about it.
@@ -48,6 +48,11 @@ type Word struct {
 	// Shaken marks a Doubtful stance that counts with no announcement: some node may have dropped the parent's block, or
 	// a payload that it announced unheard. OnlyShaken adds that the doubt is of the block alone, and ends when that is back.
 	Shaken, OnlyShaken bool
+	// Root is the parent's beacon block, from Gloas on, if the word is Announced or Placed.
+	Root Hash
+	// Placed is set if the nodes have had that block on their chain, and these are their last attributes for it.
+	// They may since have announced the same parent hash on another.
+	Placed bool
 }
 
 // WordOn finds the word on an auction. If there is none, it returns the zero Word.

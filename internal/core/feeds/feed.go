@@ -47,6 +47,7 @@ type announcement struct {
 }
 
 func (a *announcement) key() auction.Key { return a.Opening.Key }
+func (a *announcement) inGloas() bool    { return a.Number == 0 }
 func (a *announcement) isNamed() bool    { return a.Opening.Proposer != auction.PublicKey{} }
 
 // isOn ignores the attributes, whose digest changes once the proposer is named.

@@ -192,6 +192,13 @@ func (f *forkChoice) chain() (roots []auction.Hash) {
 	return roots
 }
 
+// carriesAfter reports whether a Gloas payload is that of a block above another on the chain, and not of that block too.
+func (f *forkChoice) carriesAfter(root, payload auction.Hash) bool {
+	chain := f.chain()
+	above := chain[:max(slices.Index(chain, root), 0)]
+	return f.find(root).payload != payload && slices.ContainsFunc(above, func(later auction.Hash) bool { return f.blocks[later].payload == payload })
+}
+
 func (f *forkChoice) judgeEvent() {
 	before := f.drops
 	f.judge()

@@ -259,7 +259,7 @@ func rivals() (s *Set, first, backup *Feed) {
 func TestAParentThatOnlyABackupEverHadIsNotServed(t *testing.T) {
 	s, first, _ := rivals()
 	key := on('a', 'A').Opening.Key
-	require.Equal(t, auction.Word{Key: key, Announced: true, Elsewhere: true}, auction.WordOn(s.View().Words, key))
+	require.Equal(t, auction.Word{Key: key, Announced: true, Elsewhere: true, Root: named('A')}, auction.WordOn(s.View().Words, key))
 	require.Equal(t, auction.OnChain, s.stanceOn(on('b', 'B')), "and the backup costs no slot")
 
 	first.Hung = true

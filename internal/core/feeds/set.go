@@ -85,7 +85,7 @@ func (s *Set) Header(root auction.Hash) (_ Header, known bool) {
 }
 
 // View merges the feeds. Any of them can open an auction, and all have a say on its parent. Of the live attributes for one slot and parent, only
-// the best feed's latest count as announced, so that a node can correct itself.
+// the best feed's latest count as announced, so that a node can correct itself. From Gloas on each root on the chain keeps its own.
 func (s *Set) View() auction.FeedView {
 	feeds := slices.SortedStableFunc(slices.Values(s.feeds), Compare)
 	best := feeds[0]
@@ -114,16 +114,28 @@ func (s *Set) View() auction.FeedView {
 func (s *Set) addAnnounced(view *auction.FeedView, f *Feed, latest auction.Slot) {
 	for i, a := range slices.Backward(f.announced) {
 		key := a.key()
-		if key.Slot+openSlots <= latest || key.Slot > latest || !a.isNamed() || auction.WordOn(view.Words, key).Announced {
+		if key.Slot+openSlots <= latest || key.Slot > latest || !a.isNamed() || hasWord(view, key) {
 			continue
 		}
 		word := s.word(key, a.Root)
-		hasLiveRival := slices.ContainsFunc(view.Words, func(w auction.Word) bool { return w.Key.Bare() == key.Bare() && !w.Stance.IsAbandoned() })
-		if word.Stance.IsAbandoned() || !hasLiveRival && (f.isCurrent(i) || word.Stance.IsOnChain()) {
-			word.Announced, word.Elsewhere = true, word.Elsewhere || word.Stance == auction.Unknown && s.isOutranked(f, key, a.Root)
+		hasRival := func(meets func(auction.Word) bool) bool {
+			return slices.ContainsFunc(view.Words, func(w auction.Word) bool { return w.Key.Bare() == key.Bare() && !w.Stance.IsAbandoned() && meets(w) })
+		}
+		isPlaced := func(f *Feed) bool { return f.stanceOn(key, a.Root, s.watched).IsOnChain() }
+		word.Placed = a.inGloas() && word.Stance.IsOnChain() && slices.ContainsFunc(s.feeds, isPlaced) && !hasRival(func(w auction.Word) bool { return w.Root == a.Root })
+		word.Announced = word.Stance.IsAbandoned() || !hasRival(func(w auction.Word) bool { return w.Announced }) && (f.isCurrent(i) || word.Stance.IsOnChain())
+		if a.inGloas() {
+			word.Root = a.Root
+		}
+		if word.Announced || word.Placed {
+			word.Elsewhere = word.Elsewhere || word.Stance == auction.Unknown && s.isOutranked(f, key, a.Root)
 			view.Openings, view.Words = append(view.Openings, a.Opening), append(view.Words, word)
 		}
 	}
+}
+
+func hasWord(view *auction.FeedView, key auction.Key) bool {
+	return auction.WordOn(view.Words, key) != auction.Word{}
 }
 
 func (s *Set) addWatched(view *auction.FeedView, f *Feed) {
@@ -135,7 +147,7 @@ func (s *Set) addWatched(view *auction.FeedView, f *Feed) {
 		word := s.word(key, root)
 		word.Elsewhere = word.Elsewhere || word.Stance == auction.Unknown && f.isElsewhere(key.Slot, root)
 		mayChange := asking && (f.stream == 0 || key.Slot <= f.joined) && (root != f.forks.head || f.awaitsHead) && !word.Stance.IsAbandoned() && !word.Shaken
-		if !mayChange && !auction.WordOn(view.Words, key).Announced {
+		if !mayChange && !hasWord(view, key) {
 			view.Words = append(view.Words, word)
 		}
 	}

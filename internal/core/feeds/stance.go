@@ -49,7 +49,7 @@ func (f *Feed) stanceOnOwn(a *announcement, current bool, watched roots) auction
 		return auction.Doubtful
 	case b.standing == neverOnChain && a.Number == 0 && f.mayLeaveOutOfAny(a.key()):
 		return auction.Doubtful
-	case stance < auction.Doubtful && current && a.stream == f.stream && f.Connected:
+	case stance < auction.Doubtful && (current || a.inGloas() && stance.IsOnChain()) && a.stream == f.stream && f.Connected:
 		return auction.OnChain
 	}
 	return stance
@@ -85,6 +85,8 @@ func (f *Feed) stanceOn(key auction.Key, root auction.Hash, watched roots) aucti
 		return auction.Unknown
 	case root != f.forks.head && b.payload != key.Parent && f.hasRival(key, watched, block.isOrphaned):
 		return auction.Unknown // a wrong root may be an ancestor's, which outlives the block that was meant
+	case f.forks.carriesAfter(root, key.Parent):
+		return auction.Unknown // the root is an ancestor's, given by mistake
 	case f.mayCarry(b, key.Parent) && !f.buildsOn(key) && !f.confirms(key, root):
 		return auction.BlockOnChain
 	}

@@ -225,14 +225,19 @@ type Choice struct {
 }
 
 // Choose picks, of the auctions for a key's slot and parent, the one whose attributes most regions announce.
-func (g *Gossip) Choose(key auction.Key) Choice {
+// If the parent hash stands on several blocks of the chain, a root that is not zero says which is meant.
+func (g *Gossip) Choose(key auction.Key, parentRoot auction.Hash) Choice {
 	c := Choice{Key: key.Bare(), FreshUntil: min(g.FreshAt(key.Slot), g.informedAt) + MaxStaleness}
-	rivals := g.rivals(key)
+	rivals, choose := g.rivals(key), g.tips.Choose
 	if len(rivals) == 0 {
 		return c
 	}
+	contested := len(rivals) > 1
+	if held := g.tips.OnRoot(key, parentRoot); len(held) > 0 {
+		rivals, choose = held, g.tips.ChooseOnRoot
+	}
 	fresh := g.fresh(key.Slot, &c.FreshUntil)
-	if c.Key, c.Standing = g.tips.Choose(rivals, fresh); c.Standing == tips.Live && !fresh.Since(g.tips.VouchedAt(c.Key)) {
+	if c.Key, c.Standing = choose(rivals, fresh); c.Standing == tips.Live && !fresh.Since(g.tips.VouchedAt(c.Key)) {
 		c.Standing = tips.Unvouched
 	}
 	mayStand := func(rival auction.Key) bool {
@@ -247,10 +252,15 @@ func (g *Gossip) Choose(key auction.Key) Choice {
 	if c.Auction = g.window.Find(c.Key); c.Auction != nil && g.catchingUp(c.Auction) {
 		c.Standing = tips.Disputed
 	}
-	if c.Standing == tips.Live && len(rivals) > 1 && g.undercuts(cmp.Or(c.Auction, &window.Auction{Key: c.Key}), fresh) {
+	if c.Standing == tips.Live && contested && g.undercuts(cmp.Or(c.Auction, &window.Auction{Key: c.Key}), fresh) {
 		c.Standing = tips.Disputed
 	}
 	return c
+}
+
+// SharesHash reports whether an auction's parent hash stands on another block of the chain too.
+func (g *Gossip) SharesHash(a *window.Auction) bool {
+	return len(g.tips.OnRoot(a.Key, a.ParentRoot)) > 0
 }
 
 // catchingUp reports whether this relay may have missed an auction's parent going or coming, and will soon know.
@@ -314,14 +324,15 @@ func (g *Gossip) likeliest(key auction.Key, parentRoot auction.Hash, rank *aucti
 		a := g.window.Find(key)
 		return a.Suits(parentRoot) && (a == nil || !a.Outbids(rank)) && g.Standing(key) != tips.Abandoned
 	}
-	served := g.Choose(key)
+	served := g.Choose(key, parentRoot)
 	if couldWin(served.Key) {
 		return served.Key
 	}
 	for _, rival := range g.rivals(key) {
 		a := g.window.Find(rival)
 		isNew := a.IsOpen() && g.host.Now-a.OpenedAt < feedLag
-		if (isNew || served.Standing != tips.Live || g.tips.Announces(rival)) && couldWin(rival) {
+		isSold := a.IsOpen() && g.SharesHash(a) && !g.tips.Overruled(rival)
+		if (isNew || isSold || served.Standing != tips.Live || g.tips.Announces(rival)) && couldWin(rival) {
 			return rival
 		}
 	}

@@ -31,7 +31,7 @@ var (
 	disputed  = auction.Refuse(auction.Unavailable, "beacon nodes disagree on whether this parent is on the chain, or on its payload attributes")
 )
 
-// Leading is an effect: news that a query for the bid's slot and parent would now get this bid.
+// Leading is an effect: news that a query for the bid's slot and parent, with no root, would now get this bid.
 type Leading struct{ Bid *auction.Bid }
 
 // Vacant is an effect: news that an auction's leader has been cut, and that a query would now get no bid.
@@ -88,7 +88,7 @@ func (s *Server) Ask(id host.RequestID, q Query) {
 		q.Age += s.host.Now - q.AgeAt
 	}
 	r := &request{id: id, Query: q, askedAt: s.host.Now, crowded: len(s.waiting) >= maxWaiting}
-	if s.gossip.Visibility.Speak(); !s.answer(r, s.gossip.Choose(q.Key)) {
+	if s.gossip.Visibility.Speak(); !s.answer(r, s.gossip.Choose(q.Key, q.root())) {
 		s.waiting = append(s.waiting, r)
 	}
 }
@@ -163,11 +163,11 @@ func (s *Server) whyNotServe(slot auction.Slot, choice gossip.Choice) *auction.R
 func (s *Server) Update() {
 	if len(s.waiting) > 0 {
 		s.gossip.Visibility.Speak() // once for all, as many wait just when it is most work
-		key := s.waiting[0].Key
-		choice := s.gossip.Choose(key)
+		key, root := s.waiting[0].Key, s.waiting[0].root()
+		choice := s.gossip.Choose(key, root)
 		s.waiting = slices.DeleteFunc(s.waiting, func(r *request) bool {
-			if r.Key != key {
-				key, choice = r.Key, s.gossip.Choose(r.Key)
+			if r.Key != key || r.root() != root {
+				key, root, choice = r.Key, r.root(), s.gossip.Choose(r.Key, r.root())
 			}
 			return s.answer(r, choice)
 		})
@@ -190,7 +190,7 @@ func (s *Server) announceLeader(a *window.Auction) {
 	if winner != nil && winner == last || winner == nil && !s.isNewlyVacant(a, last) {
 		return
 	}
-	if choice := s.gossip.Choose(a.Key); choice.Auction == a && s.whyNotServe(a.Key.Slot, choice) == nil {
+	if _, served := s.servedUntil(a, auction.Hash{}); served {
 		if s.leaders[a.Key.Bare()] = winner; winner == nil {
 			vacancy := auction.Cut(a.Key, auction.PublicKey{}, 1)
 			vacancy.Key, s.leaders[a.Key.Bare()] = a.Key, vacancy
@@ -199,6 +199,12 @@ func (s *Server) announceLeader(a *window.Auction) {
 			h.Emit(Leading{Bid: winner})
 		}
 	}
+}
+
+// servedUntil reports whether a query that names a root, or with zero none, would be served from an auction, and until when.
+func (s *Server) servedUntil(a *window.Auction, root auction.Hash) (freshUntil time.Duration, served bool) {
+	choice := s.gossip.Choose(a.Key, root)
+	return choice.FreshUntil, choice.Auction == a && s.whyNotServe(a.Key.Slot, choice) == nil
 }
 
 // isNewlyVacant reports whether an empty auction may have lost a bid, which another relay or an earlier run may have announced.

@@ -27,6 +27,14 @@ type Query struct {
 	RootOf     func(*auction.Opening) (root auction.Hash, known bool)
 }
 
+// root returns the beacon block that the query names, or zero.
+func (q Query) root() (root auction.Hash) {
+	if q.ParentRoot != nil {
+		root = *q.ParentRoot
+	}
+	return root
+}
+
 // Winner is what is known of a query's winner once its header has been read.
 type Winner struct {
 	Proposer   auction.PublicKey

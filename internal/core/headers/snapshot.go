@@ -30,6 +30,8 @@ type servable struct {
 	// lastCall is network time.
 	lastCall    time.Duration
 	deliverable bool
+	// These say whether it is served to a query that names its root, and to one that names none.
+	byRoot, byHash bool
 }
 
 // Snapshot returns the auctions that a proposer can be served from just now.
@@ -41,8 +43,16 @@ func (s *Server) Snapshot() *Snapshot {
 		if h.NetworkTime > lastCall {
 			continue
 		}
-		if choice := s.gossip.Choose(a.Key); choice.Auction == a && s.whyNotServe(a.Key.Slot, choice) == nil {
-			snapshot.auctions = append(snapshot.auctions, servable{a.Key, a.Opening, a.Register.Clone(), a.Lanes(), s.window.Unpledged(a.Key), choice.FreshUntil, lastCall, s.whyNotDeliver(a.Key.Slot) == nil})
+		freshUntil, byRoot := s.servedUntil(a, a.ParentRoot)
+		byHash := byRoot
+		if s.gossip.SharesHash(a) {
+			var until time.Duration
+			if until, byHash = s.servedUntil(a, auction.Hash{}); byHash {
+				freshUntil = min(freshUntil, until)
+			}
+		}
+		if byRoot || byHash {
+			snapshot.auctions = append(snapshot.auctions, servable{a.Key, a.Opening, a.Register.Clone(), a.Lanes(), s.window.Unpledged(a.Key), freshUntil, lastCall, s.whyNotDeliver(a.Key.Slot) == nil, byRoot, byHash})
 		}
 	}
 	return snapshot
@@ -55,9 +65,21 @@ func (s *Snapshot) open(a *servable, now time.Duration) bool {
 	return now < a.freshUntil && s.NetworkTime(now) <= a.lastCall
 }
 
-// Serves reports whether a proposer would be given an auction's winner.
-func (s *Snapshot) Serves(key auction.Key, now time.Duration) bool {
+// Sells reports whether a proposer would be given an auction's winner.
+func (s *Snapshot) Sells(key auction.Key, now time.Duration) bool {
 	return s != nil && slices.ContainsFunc(s.auctions, func(a servable) bool { return a.key == key && s.open(&a, now) })
+}
+
+// Serves reports whether that winner also stands for its parent hash, as it does in the stream of top bids.
+func (s *Snapshot) Serves(key auction.Key, now time.Duration) bool {
+	return s != nil && slices.ContainsFunc(s.auctions, func(a servable) bool { return a.key == key && a.byHash && s.open(&a, now) })
+}
+
+func (a *servable) answers(q Query) bool {
+	if q.ParentRoot == nil {
+		return a.byHash
+	}
+	return a.byRoot && q.mismatch(a.opening) == nil
 }
 
 // Replaceable yields every such bid that is on sale or passed over, some of them twice.
@@ -83,7 +105,7 @@ func (s *Snapshot) Winner(q Query, now time.Duration) (bid *auction.Bid, answere
 	}
 	networkTime := s.NetworkTime(now)
 	for i := range s.auctions {
-		if a := &s.auctions[i]; a.key.Bare() == q.Key.Bare() && s.open(a, now) && (a.deliverable || !q.ToSign) && q.mismatch(a.opening) == nil {
+		if a := &s.auctions[i]; a.key.Bare() == q.Key.Bare() && s.open(a, now) && (a.deliverable || !q.ToSign) && a.answers(q) {
 			var refusal *auction.Refusal
 			if v := (view{a.key, &a.register, a.lanes, a.unpledged, s.words, now, networkTime, a.freshUntil, 0, nil, nil}); q.Moment == nil {
 				bid = v.latest(q)

@@ -1,6 +1,7 @@
 package tips
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -24,6 +25,8 @@ type Tip struct {
 	Backed []auction.Key
 	// Partial is set while the voter may lack notices that it once stored.
 	Partial bool
+	// Corrected are the auctions that the voter has announced, and then replaced with others.
+	Corrected []auction.Key
 }
 
 func (t *Tip) on(key auction.Key) auction.Word { return auction.WordOn(t.Words, key) }
@@ -91,7 +94,8 @@ func (t *Tip) isElsewhere(key auction.Key) bool {
 // remember adds what an older tip announced for the parents of which this one's voter has lost all memory.
 func (t *Tip) remember(older *Tip, oldest auction.Slot) {
 	for _, w := range older.Words {
-		if w.Announced && oldest <= w.Key.Slot && w.Key.Slot <= t.Missed && !t.announcedParent(w.Key) {
+		lost := w.Announced && !t.announcedParent(w.Key) || w.Placed && !t.onParent(w.Key, func(own auction.Word) bool { return own.Root == w.Root })
+		if lost && oldest <= w.Key.Slot && w.Key.Slot <= t.Missed {
 			t.Words = revise([]auction.Word{w}, t.Words, oldest)
 		}
 	}
@@ -106,6 +110,10 @@ func revise(before, feed []auction.Word, oldest auction.Slot) []auction.Word {
 		w := auction.WordOn(feed, old.Key)
 		replaced := slices.ContainsFunc(feed, func(rival auction.Word) bool { return rival.Key.Bare() == old.Key.Bare() && isLive(rival) })
 		w.Key, w.Announced = old.Key, w.Announced || old.Announced && !replaced
+		corrected := slices.ContainsFunc(feed, func(rival auction.Word) bool { return rival.Key.Bare() == old.Key.Bare() && rival.Root == old.Root })
+		if w.Placed = w.Placed || old.Placed && (w.Announced || !corrected); w.Announced || w.Placed {
+			w.Root = cmp.Or(w.Root, old.Root)
+		}
 		isBack := w.Stance == auction.OnChain || old.Stance == auction.Orphaned && w.Stance != auction.Unknown
 		blockSuffices := old.OnlyShaken || old.Stance == auction.Doubtful && !doubtsPayload(old)
 		if isAgainst(old) && !w.Stance.IsAbandoned() && !isBack && (w.Stance != auction.BlockOnChain || !blockSuffices) {
@@ -116,7 +124,7 @@ func revise(before, feed []auction.Word, oldest auction.Slot) []auction.Word {
 		w.Survived = w.Stance == auction.Unknown && !w.Elsewhere && (old.Survived || old.Stance.IsOnChain() && slices.ContainsFunc(before, gone))
 		if at := slices.IndexFunc(words, func(held auction.Word) bool { return held.Key == w.Key }); at >= 0 {
 			words[at] = w
-		} else if (w.Announced || w.Survived || isAgainst(w)) && w.Key.Slot >= oldest && len(words) < limit {
+		} else if (w.Announced || w.Placed || w.Survived || isAgainst(w)) && w.Key.Slot >= oldest && len(words) < limit {
 			words = append(words, w)
 		}
 	}

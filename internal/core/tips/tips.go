@@ -41,6 +41,8 @@ type Table struct {
 	speaks bool
 	// announced has, once each, the auctions that any feed announces, and doubted the bare keys of those that any doubts.
 	announced, doubted []auction.Key
+	// apart has the auctions that feeds hold on a root which shares its parent hash with another on the chain.
+	apart []rooted
 	// left has the bare keys of those that any has abandoned, or has another block in place of.
 	left []auction.Key
 	// revived are the auctions that this relay's feed has abandoned, and then found on the chain again or only doubted.
@@ -113,7 +115,7 @@ func (t *Table) Merge(tip Tip, wall time.Duration) bool {
 	*held = tip
 	if tip.Voter == t.self {
 		t.own.Words, t.own.Version = revise(tip.Words, t.own.Words, t.oldest), tip.Version+runGap
-		t.heard.Backed = union(t.heard.Backed, tip.Backed)
+		t.heard.Backed, t.own.Corrected = union(t.heard.Backed, tip.Backed), union(t.own.Corrected, tip.Corrected)
 		t.reviseOwn(wall, true)
 	}
 	t.index()
@@ -124,6 +126,7 @@ func (t *Table) Merge(tip Tip, wall time.Duration) bool {
 func (t *Table) reviseOwn(wall time.Duration, force bool) {
 	own := t.heard
 	own.Words = revise(t.own.Words, t.heard.Words, t.oldest)
+	own.Corrected = t.own.correctedBy(own.Words, t.oldest)
 	if !force && own.Missed == t.own.Missed && slices.Equal(own.Words, t.own.Words) {
 		return
 	}
@@ -146,8 +149,9 @@ func (t *Table) reviseOwn(wall time.Duration, force bool) {
 }
 
 func (t *Table) index() {
-	t.announced, t.doubted, t.left = t.announced[:0], t.doubted[:0], t.left[:0]
+	t.announced, t.doubted, t.left, t.apart = t.announced[:0], t.doubted[:0], t.left[:0], t.apart[:0]
 	note := func(words []auction.Word) {
+		t.indexRoots(words)
 		for _, w := range words {
 			if isLive(w) && !slices.Contains(t.announced, w.Key) {
 				t.announced = append(t.announced, w.Key)
@@ -240,7 +244,7 @@ func (t *Table) mayBeQuorum(meets func(*Tip) bool, fresh Fresh) bool {
 }
 
 // Announces reports whether this relay's own feed has an auction live.
-func (t *Table) Announces(key auction.Key) bool { return t.own.announces(key) }
+func (t *Table) Announces(key auction.Key) bool { return t.announcing(key)(&t.own) }
 
 // Abandons reports whether this relay's own feed says now that an auction's parent has gone.
 func (t *Table) Abandons(key auction.Key) bool { return t.heard.abandons(key) }
@@ -261,14 +265,21 @@ func (t *Table) Revived(key auction.Key) bool {
 }
 
 // QuorumAnnounces reports whether a quorum's feeds have an auction live.
-func (t *Table) QuorumAnnounces(key auction.Key) bool {
+func (t *Table) QuorumAnnounces(key auction.Key) bool { return t.quorum(t.announcing(key)) }
+
+// quorumIsOn adds that they have announced its parent hash on no other root since.
+func (t *Table) quorumIsOn(key auction.Key) bool {
 	return t.quorum(func(tip *Tip) bool { return tip.announces(key) })
 }
 
 // Overruled reports whether a quorum's feeds announce other attributes for an auction's
 // slot and parent. If some feed doubts those, a reorg is likelier than a fault.
 func (t *Table) Overruled(key auction.Key) bool {
-	for _, rival := range t.announced {
+	rivals := t.announced
+	if root := t.apartOn(key); root != (auction.Hash{}) {
+		rivals = t.OnRoot(key, root)
+	}
+	for _, rival := range rivals {
 		if rival != key && rival.Bare() == key.Bare() && t.QuorumAnnounces(rival) && !t.QuorumAnnounces(key) {
 			return !t.any(func(tip *Tip) bool { return tip.doubts(rival) })
 		}
@@ -283,7 +294,7 @@ func (t *Table) Dissents(key auction.Key) bool {
 
 // Mentions reports whether any feed announces an auction, or has seen it abandoned.
 func (t *Table) Mentions(key auction.Key) bool {
-	return slices.Contains(t.announced, key) || t.any(func(tip *Tip) bool { return tip.on(key).Stance.IsAbandoned() })
+	return t.any(func(tip *Tip) bool { return tip.holds(key) || tip.on(key).Stance.IsAbandoned() })
 }
 
 // AnyAnnounced reports whether some auction that a feed has live meets a condition.
@@ -335,7 +346,7 @@ func (t *Table) likeliestBack(rivals []auction.Key, fresh Fresh) auction.Key {
 // favoured returns the auction that a quorum announces, or else all that any feed does.
 func (t *Table) favoured(rivals []auction.Key) (announced []auction.Key) {
 	for _, key := range rivals {
-		if t.QuorumAnnounces(key) {
+		if t.quorumIsOn(key) {
 			return []auction.Key{key}
 		}
 		if slices.Contains(t.announced, key) {

@@ -32,7 +32,7 @@ type heardBid struct {
 
 // BestGossiped returns the best bid that has reached a proposer which lists no builder. Only this process's nodes pass bids to it.
 func (p *Plan) BestGossiped(on *eth.Attributes) (best ethtest.PayloadBid, found bool) {
-	parent, _ := p.Slot(on.Slot).Parent(on.ParentHash)
+	parent, _ := p.Slot(on.Slot).ParentOn(on.ParentHash, on.ParentRoot)
 	p.market.mu.Lock()
 	defer p.market.mu.Unlock()
 	for _, heard := range slices.Backward(p.market.bids[parent]) {
@@ -86,8 +86,8 @@ func (s *Server) readBid(w http.ResponseWriter, r *http.Request) (ethtest.Payloa
 	if now := time.Now(); slot < network.SlotAt(now.Add(-clockDisparity)) || slot > network.SlotAt(now.Add(clockDisparity))+1 {
 		return bid, nil, errors.New("the bid is for neither this slot nor the next")
 	}
-	parent, known := s.plan.Slot(slot).Parent(bid.ParentHash())
-	if !known || parent.Attributes.ParentRoot != auction.Hash(bid.Message.ParentBlockRoot) {
+	parent, known := s.plan.Slot(slot).ParentOn(bid.ParentHash(), auction.Hash(bid.Message.ParentBlockRoot))
+	if !known {
 		return bid, nil, errUnknownParent
 	}
 	return bid, parent, nil

@@ -26,7 +26,7 @@ type subscriber struct{ events chan event }
 
 // eventsBetween returns what a node says as it moves from one step to the next.
 func (s *Server) eventsBetween(from, to step) (events []event) {
-	if s.options.Caplin && to.head.root == from.head.root {
+	if (s.options.Caplin || to.quiet) && to.head.root == from.head.root {
 		return nil
 	}
 	if ancestor := to.head.commonAncestor(from.head); ancestor.root != from.head.root {

@@ -7,7 +7,7 @@ import (
 
 const payloadCommittee = 512
 
-// getForkChoice shows the head, and only the fields that a relay reads. The payload committee votes three quarters into
+// getForkChoice shows the head and its parent, and only the fields that a relay reads. The payload committee votes three quarters into
 // the block's slot. A payload that the node builds without is one that it has, and that the committee votes against.
 func (s *Server) getForkChoice(w http.ResponseWriter, _ *http.Request) {
 	st, n := s.latest(), s.plan.network
@@ -18,12 +18,19 @@ func (s *Server) getForkChoice(w http.ResponseWriter, _ *http.Request) {
 	if st.opens.Attributes.ParentHash == st.head.hash {
 		yes = voted
 	}
-	var nodes []object
+	nodes := forkChoiceNodes(st.head, voted, yes)
+	if st.head.parent != nil {
+		nodes = append(forkChoiceNodes(st.head.parent, payloadCommittee, payloadCommittee), nodes...)
+	}
+	writeData(w, object{"fork_choice_nodes": nodes})
+}
+
+func forkChoiceNodes(b *block, voted, yes int) (nodes []object) {
 	for _, status := range []string{"pending", "empty", "full"} {
 		nodes = append(nodes, object{
-			"slot": text(st.head.slot), "block_root": text(st.head.root), "payload_status": status, "validity": "valid", "weight": "0",
+			"slot": text(b.slot), "block_root": text(b.root), "payload_status": status, "validity": "valid", "weight": "0",
 			"payload_attester_count": text(voted), "payload_availability_yes_count": text(yes), "payload_data_availability_yes_count": text(yes),
 		})
 	}
-	writeData(w, object{"fork_choice_nodes": nodes})
+	return nodes
 }

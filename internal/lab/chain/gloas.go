@@ -128,9 +128,9 @@ func (s *Server) importBlock(b ethtest.BeaconBlock) error {
 	if err := s.plan.checkTiming(slot, b.Fork()); err != nil {
 		return err
 	}
-	parent, known := s.plan.Slot(slot).Parent(b.Bid().ParentHash())
+	parent, known := s.plan.Slot(slot).ParentOn(b.Bid().ParentHash(), auction.Hash(b.Message.ParentRoot))
 	switch {
-	case !known || parent.Attributes.ParentRoot != auction.Hash(b.Message.ParentRoot):
+	case !known:
 		return errUnknownParent
 	case bytes.HasPrefix(b.Message.Body.Graffiti[:], []byte(InvalidGraffiti)):
 		return errors.New("invalid state root")

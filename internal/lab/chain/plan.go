@@ -130,6 +130,15 @@ func (s *Slot) Parent(hash auction.Hash) (*Parent, bool) {
 	return s.Parents[i], true
 }
 
+// ParentOn is Parent for Gloas, in which a block without its payload has the hash of the block before it.
+func (s *Slot) ParentOn(hash, root auction.Hash) (*Parent, bool) {
+	i := slices.IndexFunc(s.Parents, func(p *Parent) bool { return p.Attributes.ParentHash == hash && p.Attributes.ParentRoot == root })
+	if i < 0 {
+		return nil, false
+	}
+	return s.Parents[i], true
+}
+
 // Key names the auction on this parent.
 func (p *Parent) Key() auction.Key { return p.Attributes.Key() }
 

@@ -83,6 +83,8 @@ type Event struct {
 	Depth int `toml:"depth"`
 	// NewProposer gives the slot another proposer after a Reorg.
 	NewProposer bool `toml:"new_proposer"`
+	// Unannounced has a LateHead come before the nodes have announced the slot on its parent, so that they never do.
+	Unannounced bool `toml:"unannounced"`
 	// Region is the one whose feed has a Lag, Stall or MinorityFork.
 	Region string `toml:"region"`
 	// For is how long a Lag, Stall or MinorityFork lasts. Zero means for ever.
@@ -103,7 +105,7 @@ const (
 	// MissedSlot leaves the slot without a block, so its parent serves again.
 	MissedSlot Kind = "missed_slot"
 	// LateHead holds the previous slot's block back until At. The proposer
-	// builds on that block's parent, and both auctions are live.
+	// builds on that block's parent, and both auctions are live. With a LatePayload there are three.
 	LateHead Kind = "late_head"
 	// LatePayload holds the previous slot's payload back until At, so the auction opens on its block without it.
 	LatePayload Kind = "late_payload"
@@ -232,6 +234,8 @@ func (s Script) validateHeadChange(e Event) error {
 		return errors.New("the chain is too short for it: choose a later slot")
 	case e.At.Duration <= opens || e.At.Duration >= latest:
 		return fmt.Errorf("at must lie between %s, when the auction opens, and %s", opens, latest)
+	case e.Unannounced && (e.Kind != LateHead || !s.HasGloas() || uint64(e.Slot) <= s.GloasEpoch*s.SlotsPerEpoch || uint64(e.Slot)%s.SlotsPerEpoch == 0):
+		return errors.New("unannounced needs a late_head whose block is in Gloas, and in the slot's epoch")
 	case e.Kind == ReorgBack && !s.hasReorgBefore(e):
 		return errors.New("it needs an earlier reorg in the same slot")
 	}

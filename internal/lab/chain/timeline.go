@@ -16,6 +16,8 @@ type step struct {
 	at    time.Time
 	head  *block
 	opens *Parent
+	// quiet is set if no event tells of it.
+	quiet bool
 }
 
 func (p *Plan) genesisSlot() *Slot {
@@ -51,8 +53,13 @@ func (p *Plan) slotAfter(before *Slot) *Slot {
 	proposer := p.usualProposer(s.Number)
 	late := slices.IndexFunc(events, func(e Event) bool { return e.Kind == LateHead })
 	if late >= 0 && !before.Missed && !s.Missed {
+		if events[late].Unannounced {
+			opens = later(opens, s.Start.Add(events[late].At.Duration))
+		}
 		s.choose(s.announce(opens, before.lastStep().head, p.newParent(s.Number, base, proposer)))
-		s.announce(s.timeOf(events[late]), head, p.newParent(s.Number, head, proposer))
+		s.steps[0].quiet = events[late].Unannounced
+		s.open(s.timeOf(events[late]), p.newParent(s.Number, head, proposer), events)
+		s.choices = s.choices[:1] // the proposer stays on the block before
 	} else {
 		s.open(opens, p.newParent(s.Number, head, proposer), events)
 	}
@@ -84,7 +91,7 @@ func (p *Plan) playReorgs(s *Slot, events []Event) {
 			replaced = append(replaced, from)
 		case e.Kind == WithheldPayload && from.opens.block.parent != nil:
 			empty := from.opens.withoutPayload()
-			if known, ok := s.Parent(empty.Attributes.ParentHash); ok {
+			if known, ok := s.ParentOn(empty.Attributes.ParentHash, empty.Attributes.ParentRoot); ok {
 				empty = known
 			}
 			s.choose(s.announce(s.timeOf(e), from.head, empty))

@@ -243,6 +243,11 @@ func (w *world) openAtRandom(slot auction.Slot) {
 		w.announce(key, misled.others)
 		w.mislead(misled, slot)
 	case w.mayLackPayload(key) && w.chance(w.reorgRate/2):
+		if w.lateBlocks {
+			w.count("chain: a late block")
+			w.openLate(key)
+			return
+		}
 		w.count("chain: a block without its payload")
 		w.reorg(w.keyOn(slot, w.chain.on[key].builtOn, w.chain.on[key]))
 	default:

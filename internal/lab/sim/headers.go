@@ -22,6 +22,7 @@ func (w *world) query(r *relay, q headers.Query, done func(host.Answer)) {
 	p := r.process
 	q.Key = q.Key.Bare()
 	answered := func(a host.Answer) {
+		a = w.vet(q, a)
 		if done != nil || w.trace.Gossip {
 			w.logf("%v serves %s: %v", p, describeKey(q.Key), w.outcome(a))
 		}

@@ -25,7 +25,9 @@ type feedView struct {
 	withheld map[auction.Key]bool
 	// liveSince goes back to earlier processes, since a restart takes no announcement back.
 	liveSince, abandonedSince map[auction.Key]time.Duration
-	// rememberedSince is the same, but goes back only through checkpoints.
+	// heldSince is like liveSince, but an announcement on another root takes nothing back.
+	heldSince map[auction.Key]time.Duration
+	// rememberedSince is liveSince, but goes back only through checkpoints.
 	rememberedSince map[auction.Key]time.Duration
 }
 
@@ -34,10 +36,11 @@ func (r *relay) newFeedView() feedView {
 	v := feedView{
 		said: map[auction.Key]bool{}, watched: map[auction.Key]bool{}, withheld: map[auction.Key]bool{},
 		liveSince: map[auction.Key]time.Duration{}, abandonedSince: map[auction.Key]time.Duration{}, rememberedSince: map[auction.Key]time.Duration{},
-		formerHeads: map[*chainBlock]time.Duration{},
+		formerHeads: map[*chainBlock]time.Duration{}, heldSince: map[auction.Key]time.Duration{},
 	}
 	if last := r.process; last != nil && r.Voter {
 		maps.Copy(v.liveSince, last.view.liveSince)
+		maps.Copy(v.heldSince, last.view.heldSince)
 		for key, since := range last.view.rememberedSince {
 			if r.memoryIntact && last.vouchesFrom <= key.Slot {
 				v.rememberedSince[key] = since
@@ -67,6 +70,9 @@ func (p *process) expect(head *chainBlock) {
 	}
 	v.head, p.feed.changedAt = head, w.now
 	maps.DeleteFunc(v.abandonedSince, func(key auction.Key, _ time.Duration) bool { return !p.hasDropped(key) })
+	maps.DeleteFunc(v.heldSince, func(key auction.Key, _ time.Duration) bool {
+		return !head.descendsFrom(w.chain.on[key].chainBlock) || key.Slot+2 <= head.slot
+	})
 	maps.DeleteFunc(v.liveSince, func(key auction.Key, _ time.Duration) bool {
 		gone := !head.descendsFrom(w.chain.on[key].chainBlock)
 		if gone {
@@ -83,6 +89,9 @@ func (p *process) expectAttributes(opened auction.Key) {
 		if key != opened && (key.Bare() == opened.Bare() || w.withholds(opened, key)) {
 			delete(v.liveSince, key)
 			w.ledger.announcedAt[key.Bare()] = w.now
+		}
+		if key != opened && key.Bare() == opened.Bare() && w.chain.on[key].named == w.chain.on[opened].named || w.withholds(opened, key) {
+			delete(v.heldSince, key)
 		}
 		if w.chain.on[key].chainBlock == w.chain.on[opened].chainBlock && !w.withholds(opened, key) {
 			delete(v.withheld, key)
@@ -103,6 +112,9 @@ func (p *process) heardAttributes(opened auction.Key) {
 		return
 	}
 	v.said[opened], v.saidSince[opened] = true, true
+	if _, known := v.heldSince[opened]; !known {
+		v.heldSince[opened] = w.now
+	}
 	if _, known := v.liveSince[opened]; !known {
 		v.liveSince[opened], v.rememberedSince[opened] = w.now, w.now
 	} else if _, known := v.rememberedSince[opened]; !known {

@@ -2,6 +2,30 @@ package sim
 
 var feedMutants = []mutant{
 	{
+		"a late block's parent keeps its attributes", Truthful, "feeds/set.go",
+		"word.Placed = a.inGloas() &&", "word.Placed = false &&",
+	},
+	{
+		"a proposer is served on the root that it names", Available, "gossip/chain.go",
+		"rivals, choose = held, g.tips.ChooseOnRoot", "_ = held",
+	},
+	{
+		"a restart keeps both roots of a parent hash", Available, "tips/tip.go",
+		"w.Placed || old.Placed && (", "w.Placed || false && (",
+	},
+	{
+		"a root that shares its hash goes with a reorg", Abandoned, "gossip/chain.go",
+		"if c.Auction = g.window.Find(c.Key);", "if a := g.window.Find(key); parentRoot != (auction.Hash{}) && a == nil {\nfor _, on := range g.window.Rivals(key) {\nif on.ParentRoot == parentRoot {\nc.Key, c.Standing = on.Key, tips.Live\n}\n}\n}\nif c.Auction = g.window.Find(c.Key);",
+	},
+	{
+		"a quorum's attributes are served on each root", Available, "tips/roots.go",
+		"slices.IndexFunc(held, t.QuorumAnnounces); at >= 0", "slices.IndexFunc(held, t.QuorumAnnounces); false",
+	},
+	{
+		"a quorum that corrects itself has backed no minority", Available, "tips/backed.go",
+		" || slices.Contains(tip.Corrected, key)", "",
+	},
+	{
 		"a restart takes no announcement back", Attributes, "tips/tip.go",
 		"w.Announced || old.Announced && !replaced", "w.Announced || old.Announced && !replaced && old.Stance.IsAbandoned()",
 	},

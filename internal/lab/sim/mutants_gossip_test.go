@@ -46,7 +46,7 @@ var gossipMutants = []mutant{
 	},
 	{
 		"the attributes that a quorum announces are served", Attributes, "tips/tips.go",
-		"if t.QuorumAnnounces(key) {", "if t.Announces(key) {",
+		"if t.quorumIsOn(key) {", "if t.Announces(key) {",
 	},
 	{
 		"an unread bid is not outbid by one on other attributes", Truthful, "gossip/chain.go",

@@ -71,6 +71,13 @@ var stories = map[string]string{
 	"an event from before a gap calls no payload abandoned":  "TestAPayloadThatCameBackInAGapIsNotCalledAbandoned",
 	"a silent voter calls no parent abandoned":               "TestARelayThatHearsNobodyCallsNoParentAbandoned",
 
+	"a late block's parent keeps its attributes":           "TestEachProposerAfterALateBlockGetsABidOnItsOwnRoot",
+	"a proposer is served on the root that it names":       "TestEachProposerAfterALateBlockGetsABidOnItsOwnRoot",
+	"a restart keeps both roots of a parent hash":          "TestALateBlocksParentIsServedThoughEveryRelayHasRestarted",
+	"a root that shares its hash goes with a reorg":        "TestNeitherRootOfALateBlockIsServedOnceAReorgTakesIt",
+	"a quorum's attributes are served on each root":        "TestOneNodesWrongAttributesWinNothingOnALateBlocksParent",
+	"a quorum that corrects itself has backed no minority": "TestASlotIsSoldAfterEveryNodeHasCorrectedItsAttributes",
+
 	"a reorg takes a node's own wrong root":                    "TestAWrongNodeThatIsFirstToSeeAReorgServesNothing",
 	"bids are repaired before the next move":                   "TestSeatsGoBackOnlyAsFastAsBidsAreRepaired",
 	"a witness gives up the slot that clocks have on sale":     "TestClocksRemindAWholeNetworkOfSnapshotsOfASlot",

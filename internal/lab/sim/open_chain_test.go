@@ -274,3 +274,34 @@ func TestAnAuctionThatOnlyALoneRelayHeardOutlastsItsRestart(t *testing.T) {
 func TestAnAuctionThatOnlyALoneRelayHeardOpensWhenTheRestReturn(t *testing.T) {
 	tell(t, func(s story) { require.NoError(t, s.bidOnWhatALoneRelayHeard(false)) })
 }
+
+// The voters vote before they hear that they agree, and their nodes have corrected themselves by the time that they do.
+func TestASlotIsSoldAfterEveryNodeHasCorrectedItsAttributes(t *testing.T) {
+	near := threeVoters(0)
+	near.linkPercent = 1
+	tellOn(t, near, func(s story) {
+		s.open(1)
+		s.runUntil(s.slotStart(1) + time.Second)
+		right := s.newKey(2)
+		s.announce(right, only())
+		on := s.chain.on[right]
+		wrong := s.keyOn(2, right.Parent, parent{chainBlock: on.chainBlock, named: on.root, wrong: true})
+		for _, r := range s.relays {
+			r.turnTo(wrong)
+		}
+		high := s.newBid(wrong, 9, 1)
+		s.offer(high, s.voters(usEast)[0])
+		s.runWhile(func() bool { return !high.acked() && high.refusal == nil })
+		require.True(t, high.acked())
+		for _, r := range s.relays {
+			r.turnTo(right)
+		}
+		s.runFor(staleLimit)
+		valid := s.save(right, 5, usEast)
+		s.runFor(settleTime)
+		if refusal := s.header(s.follower(usWest), right).Refusal; refusal != nil {
+			s.violate(Available, "a proposer was refused after every node had corrected itself: %v", refusal)
+		}
+		s.allServe(valid)
+	})
+}

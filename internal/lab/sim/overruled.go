@@ -8,6 +8,7 @@ import (
 
 // checkOverruled judges the refusal of a bid for its attributes.
 func (w *world) checkOverruled(p *process, b *bid) {
+	w.checkRootRefused(p, b.Key, w.chain.on[b.Key].named, b.refusal)
 	byQuorum := func(rival auction.Key) bool {
 		return rival != b.Key && w.underSomeRoster(only(w.ledger.announcers[rival]...), most)
 	}
@@ -22,7 +23,11 @@ func (w *world) checkNotOverruled(p *process, b *bid) {
 	settled := func(rival auction.Key) bool {
 		return rival != b.Key && !w.ledger.reorged[rival] && w.settledOn(p, rival) && w.quorumCouldTell(p, rival)
 	}
-	if !b.acked() && w.ledger.announcedAt[b.Key.Bare()] < since && w.steadySince(since) && slices.ContainsFunc(w.rivals(b.Key), settled) {
+	rivals := w.rivals(b.Key)
+	if root := w.chain.on[b.Key].named; w.sharesHash(b.Key, root) {
+		rivals = w.onRoot(b.Key, root)
+	}
+	if !b.acked() && w.ledger.announcedAt[b.Key.Bare()] < since && w.steadySince(since) && slices.ContainsFunc(rivals, settled) {
 		w.violate(Attributes, "%v acknowledged %v, though a quorum announces other attributes", p, b)
 	}
 }

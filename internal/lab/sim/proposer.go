@@ -81,7 +81,7 @@ func (w *world) probe(r *relay) {
 	onSale := w.slotOnSale(w.now)
 	for slot := onSale - min(onSale, 2); slot <= onSale; slot++ {
 		for _, key := range w.chain.parents[slot] {
-			w.query(r, headers.Query{Key: key, ToSign: w.chance(0.2)}, nil)
+			w.query(r, w.queryOn(key, w.chance(0.2)), nil)
 		}
 	}
 }
@@ -119,7 +119,7 @@ func (w *world) propose(slot auction.Slot) {
 	}
 	// Most proposers know only a few relays. The other answers are then only checked.
 	signing, asksAll := false, w.chance(0.3)
-	w.pollWith(everyone, headers.Query{Key: w.chain.head[slot], ToSign: true}, func(r *relay, a host.Answer) {
+	w.pollWith(everyone, w.queryOn(w.chain.head[slot], true), func(r *relay, a host.Answer) {
 		if asksAll || !signing {
 			w.noteServed(r.process, a.Bid)
 		}

@@ -241,7 +241,9 @@ func (w *world) checkHeader(p *process, q headers.Query, a host.Answer) {
 		}
 	}
 	if a.Refusal != nil {
-		w.checkReorgRefusal(p, key, a.Refusal)
+		if w.checkReorgRefusal(p, key, a.Refusal); q.ParentRoot != nil {
+			w.checkRootRefused(p, key, *q.ParentRoot, a.Refusal)
+		}
 		if !q.ToSign || w.now < w.slotStart(key.Slot+1)-w.clockError() && !w.rightlyUnbacked(p, key.Slot, a.Refusal) { // a proposer is owed only a refusal once its slot has ended
 			w.checkAvailable(p, key, a.Refusal, w.now)
 		}
@@ -253,7 +255,7 @@ func (w *world) checkHeader(p *process, q headers.Query, a host.Answer) {
 	if q.ToSign && a.Bid != nil {
 		w.checkDeliverable(p, key.Slot)
 	}
-	w.checkServed(p, key, w.ledger.find(a.Bid))
+	w.checkServed(p, key, q.ParentRoot, w.ledger.find(a.Bid))
 	w.checkReplacements(p, q, w.ledger.find(a.Bid))
 	w.checkWithdrawn(p, q, w.ledger.find(a.Bid))
 	if !w.hearsQuorum(p.relay) {
@@ -264,7 +266,7 @@ func (w *world) checkHeader(p *process, q headers.Query, a host.Answer) {
 // noteLeading judges the stream of top bids as it would a header.
 func (w *world) noteLeading(p *process, key auction.Key, leader *auction.Bid) {
 	b := w.ledger.find(leader)
-	w.checkServed(p, key.Bare(), b)
+	w.checkServed(p, key.Bare(), nil, b)
 	w.checkReplacements(p, headers.Query{Key: key.Bare()}, b)
 	w.checkWithdrawn(p, headers.Query{}, b)
 	if w.ledger.onLeading != nil {
@@ -272,14 +274,18 @@ func (w *world) noteLeading(p *process, key auction.Key, leader *auction.Bid) {
 	}
 }
 
-func (w *world) checkServed(p *process, key auction.Key, served *bid) {
+func (w *world) checkServed(p *process, key auction.Key, root *auction.Hash, served *bid) {
 	w.checkInformed(p, key.Slot)
 	// A header names its own attributes. "No bid" is judged by those that had to be served, if any had.
-	rivals := w.rivals(key)
+	rivals, isOwed := w.rivals(key), w.isTheAuction
+	if root != nil {
+		w.count("checked: a root that shares its hash")
+		rivals, isOwed = w.onRoot(key, *root), w.isHeldOnRoot
+	}
 	owed := rivals[0]
 	if len(rivals) > 1 {
 		owed = key
-		if at := slices.IndexFunc(rivals, w.isTheAuction); at >= 0 {
+		if at := slices.IndexFunc(rivals, isOwed); at >= 0 {
 			owed = rivals[at]
 			w.count("checked: attributes")
 		}
