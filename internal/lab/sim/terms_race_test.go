@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Random delays seldom hold both writers at the right steps, so this holds each at every step in turn.
+func TestASignatureAndATokenAreEachHeldUpAtEveryStep(t *testing.T) {
+	const link, steps, signer, member = 10 * ms, 8, 4, 5
+	bubble.Test(t, func(t *testing.T) {
+		w := newTermsWorld(t, 0)
+		held := map[roster.RelayID][2]time.Time{}
+		w.net.Cross = func(_ context.Context, from, _ roster.RelayID) error {
+			var hold [2]time.Time
+			if w.locked(func() { hold = held[from] }); time.Now().After(hold[0]) {
+				time.Sleep(time.Until(hold[1]))
+			}
+			time.Sleep(link)
+			return nil
+		}
+		w.relays[signer].skew, w.relays[member].skew = 0, 0
+		for round := range steps * steps {
+			w.setSigned(w.relays[signer], noTerms)
+			time.Sleep(time.Second)
+			start, lag := time.Now(), 300*ms
+			w.locked(func() {
+				held[signer] = [2]time.Time{start.Add(time.Duration(round/steps)*2*link - link/2), start.Add(600 * ms)}
+				held[member] = [2]time.Time{start.Add(lag + time.Duration(round%steps)*2*link - link/2), start.Add(1100 * ms)}
+			})
+			w.after(0, func() { w.setSigned(w.relays[signer], 0) })
+			w.after(lag, func() { w.setByToken(w.relays[member], 1, 0, false) })
+			w.running.Wait()
+			time.Sleep(time.Second)
+			w.judge(w.relays[1], auction.Slot(round+1), time.Now())
+		}
+		require.Len(t, w.readings, steps*steps)
+		time.Sleep(time.Minute)
+		for _, r := range w.relays {
+			require.NoError(t, r.Close())
+		}
+	})
+}
