@@ -15,7 +15,9 @@ type checkCmd struct {
 	Slowest uint     `default:"8" placeholder:"N" help:"List this many of the slowest best bids, with what is known of each."`
 }
 
-func (c *checkCmd) Run(context.Context) error {
+func (c *checkCmd) Run(ctx context.Context) error { return interruptibly(ctx, 0, c.judge) }
+
+func (c *checkCmd) judge() error {
 	h, err := history.ReadFiles(c.Files...)
 	if err != nil {
 		return err

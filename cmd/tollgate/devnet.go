@@ -52,7 +52,7 @@ func (c *devnetCmd) Run(ctx context.Context) error {
 		err = errInterrupted
 	}
 	if err == nil && !c.NoLoad {
-		err = c.judge(options.Recorder.History())
+		err = interruptibly(ctx, 0, func() error { return c.judge(options.Recorder.History()) })
 	}
 	if c.Keep || err != nil && !errors.Is(err, errInterrupted) {
 		fmt.Fprintln(os.Stderr, "The relays' logs are in", options.Dir)
@@ -101,7 +101,8 @@ func (c *devnetCmd) run(ctx context.Context, options devnet.Options) (err error)
 	if c.NoLoad {
 		return c.idle(d)
 	}
-	if err := d.Play(func() error { return c.announce(d) }); err != nil {
+	play := func() error { return d.Play(func() error { return c.announce(d) }) }
+	if err := interruptibly(ctx, windDown, play); err != nil {
 		return err
 	}
 	links := d.LinkStats()

@@ -35,7 +35,7 @@ type commands struct {
 	Gateway           gatewayCmd           `cmd:"" group:"For builders:" help:"Give an unmodified builder the streaming API, from its own machine."`
 	Load              loadCmd              `cmd:"" group:"For testing:" help:"Play the builders and probes of a scenario against running relays."`
 	Proposer          proposerCmd          `cmd:"" group:"For testing:" help:"Play the proposer of a scenario against running relays."`
-	Devnet            devnetCmd            `cmd:"" set:"scenario=gloas" group:"For testing:" help:"Run a whole network on this machine, under load, and judge it."`
+	Devnet            devnetCmd            `cmd:"" set:"scenario=first-look" group:"For testing:" help:"Run a whole network on this machine, under load, and judge it."`
 	Check             checkCmd             `cmd:"" group:"For testing:" help:"Judge a recorded history against the promises, and print its figures."`
 	Chain             chainCmd             `cmd:"" group:"For testing:" help:"Play a scripted chain as one region's beacon node."`
 	Layout            layoutCmd            `cmd:"" group:"For testing:" help:"Write the files for running a scenario on several machines."`
