@@ -48,10 +48,10 @@ groups:
         annotations: { summary: "A follower does not answer: see `tollgate status --all`" }
 
       - alert: TollgateLinkCut
-        expr: max(tollgate_problems{check="link_cut"}) > 0
+        expr: max(tollgate_problems{check=~"link_cut|link_lossy"}) > 0
         for: 5m
         labels: { severity: ticket }
-        annotations: { summary: "A link between two regions is dead: see `tollgate status --all`" }
+        annotations: { summary: "A link between relays is dead or loses packets: see `tollgate status --all`" }
 
       - alert: TollgateRelaysDiffer
         expr: max(tollgate_problems{check=~"settings_differ|peer_mismatch|edit_ignored|url_not_listed"}) > 0

@@ -38,6 +38,10 @@ func (r *Relay) adminHandler() http.Handler {
 	stories := r.onceStarted(func(w http.ResponseWriter, request *http.Request) { r.stories.ServeHTTP(w, request) })
 	mux.Handle("GET /slots", stories)
 	mux.Handle("GET /slots/{slot}", stories)
+	mux.HandleFunc("GET /slots/{$}", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Location", "../slots") // relative, so that it works under a proxy's prefix
+		w.WriteHeader(http.StatusFound)
+	})
 	mux.Handle("GET /metrics", r.metrics)
 	mux.Handle("GET /links", r.onceStarted(func(w http.ResponseWriter, request *http.Request) {
 		status.WriteJSON(w, r.probeLinks(request.Context(), r.home().WithJoiners(r.rosterFile.Load())))

@@ -59,7 +59,7 @@ func (r *Relay) openReporting(foundWholeFrom auction.Slot) (err error) {
 	r.storyKeeper.Load()
 	relays := func() []config.Member { return r.home().Relays }
 	r.openVerdicts()
-	r.linkTimer = &monitor.LinkTimer{Region: r.setup.Self.Region, Relays: relays, Probe: r.probeLinks, AwaitLull: r.awaitLull}
+	r.linkTimer = &monitor.LinkTimer{Region: r.setup.Self.Region, Relays: relays, Probe: r.probeLinks, Tallies: r.transport.Tallies, AwaitLull: r.awaitLull}
 	r.rollCall = monitor.NewRollCall(r.calls, self, relays)
 	r.stories = slots.NewTeller(r.slots, r.ledger, r.calls, self, relays, r.builderName)
 	r.monitor = monitor.New(monitor.Config{
@@ -68,7 +68,7 @@ func (r *Relay) openReporting(foundWholeFrom auction.Slot) (err error) {
 	})
 	r.coop = survey.New(r.calls, self, "status/1/brief", func(context.Context, struct{}) status.Brief { return r.status().Brief() })
 	r.page = live.New(live.Config{
-		Self: self, Network: r.network, Peers: r.calls, Slots: r.slots, Ledger: r.ledger,
+		Self: self, Network: r.network, Peers: r.calls, Slots: r.slots, Ledger: r.ledger, Tell: r.stories.Tell,
 		Roster: r.home, BuilderName: r.builderName, Now: r.networkTime, Status: r.status, Winner: r.winner,
 	})
 	status.AnswerProbes(r.calls, r.wallClock)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -91,7 +92,14 @@ func (r *Relay) regionsOf(protocol node.Status) []status.Region {
 			Name: members.Regions[i], Fresh: region.Fresh, Staleness: age(region.Staleness), RoundTrip: status.InMillis(region.RoundTrip),
 			Detoured: region.Detoured, Voters: len(members.Members().Voters(roster.Region(i))), VotersUp: region.VotersUp,
 			VotersStoring: region.VotersHolding, VotersPublishing: region.VotersPublishing, Slow: r.linkTimer.Slowness(members.Regions[i]),
-			CutOutward: r.linkTimer.CutOutward(members.Regions[i], region.Detoured, time.Now()),
+			CutOutward: r.linkTimer.CutOutward(members.Regions[i], region.Detoured, time.Now()), Loss: r.linkTimer.Loss(members.Regions[i]),
+		}
+		for _, id := range members.Members().Voters(roster.Region(i)) {
+			if up := slices.Contains(region.Up, id); r.linkTimer.IsCut(id, up) || slices.Contains(region.Indirect, id) {
+				regions[i].CutFrom = append(regions[i].CutFrom, r.nameOf(id))
+			} else if !up {
+				regions[i].Down = append(regions[i].Down, r.nameOf(id))
+			}
 		}
 	}
 	return regions

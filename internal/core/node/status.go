@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -72,6 +73,8 @@ type RegionStatus struct {
 	Detoured bool
 	// VotersUp answer. Of those, VotersHolding have a working disk, and VotersPublishing a working beacon node.
 	VotersUp, VotersHolding, VotersPublishing int
+	// Up are the voters that answer, and Indirect those of them to which messages go through another relay.
+	Up, Indirect []roster.RelayID
 }
 
 // AuctionStatus is how one auction looks from here.
@@ -109,7 +112,9 @@ func (n *Node) Status(now Time) Status {
 		able := func(job message.Abilities) int {
 			return n.Roster.Count(region, func(id roster.RelayID) bool { return n.Peers.Able(id, job, n.Now) })
 		}
+		up := n.Peers.VotersUp(region, n.Now)
 		status.Regions = append(status.Regions, RegionStatus{
+			Up: up, Indirect: slices.DeleteFunc(slices.Clone(up), func(id roster.RelayID) bool { return n.Peers.Hop(id) == id }),
 			Fresh:     staleness < gossip.MaxStaleness,
 			Staleness: staleness,
 			RoundTrip: n.Peers.RoundTrip(region),

@@ -44,6 +44,7 @@ type Config struct {
 	Peers       *rpc.Endpoint
 	Slots       *slots.Recorder
 	Ledger      *ledger.Ledger
+	Tell        func(context.Context, slots.Span) slots.Stories
 	// Now returns the time as most voters have it.
 	Now    func() time.Time
 	Status func() status.Status
@@ -53,9 +54,10 @@ type Config struct {
 
 // Page serves the JSON that the page polls for.
 type Page struct {
-	config Config
-	survey *survey.Survey[question, look]
-	rounds rounds
+	config  Config
+	survey  *survey.Survey[question, look]
+	rounds  rounds
+	reviews reviews
 }
 
 // New also lets peers' pages survey this relay.
@@ -84,8 +86,10 @@ type winner struct {
 	Ether    float64      `json:"ether"`
 	NumTx    uint64       `json:"num_tx"`
 	Inferred bool         `json:"value_inferred,omitempty"`
-	// Outcome says whether the next slot built on the block, as far as this relay remembers.
+	// Outcome says whether the next slot built on the block.
 	Outcome slots.Outcome `json:"outcome"`
+	// Unpublished is set for a signed block that has no row in the ledger.
+	Unpublished bool `json:"unpublished,omitempty"`
 }
 
 func (p *Page) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
@@ -103,6 +107,7 @@ func (p *Page) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 			Ether: ether(row.Rank.Value), Inferred: row.IsInferred(), NumTx: row.NumTx, Outcome: c.Slots.OutcomeOf(row),
 		})
 	}
+	s.Winners = p.withEndings(s.Winners, p.reviewed(closed))
 	status.WriteJSON(w, s)
 }
 

@@ -1,10 +1,15 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
+
+const sluggishFor = time.Second
 
 // DiskTimer tells how long the relay's synced writes take. The zero value is ready, and safe for concurrent use.
 type DiskTimer struct {
@@ -12,6 +17,8 @@ type DiskTimer struct {
 	// underWay has the start of each write that has not ended, oldest first.
 	underWay []time.Time
 	last     time.Duration
+	// slowFrom is when the first of an unbroken run of slow writes ended, and slowUntil when the last began.
+	slowFrom, slowUntil time.Time
 }
 
 // Start times a write until the function that it returns is called.
@@ -25,7 +32,19 @@ func (d *DiskTimer) Start() (stop func()) {
 		defer d.mu.Unlock()
 		at := slices.Index(d.underWay, start)
 		d.underWay, d.last = slices.Delete(d.underWay, at, at+1), time.Since(start)
+		if d.last < status.SluggishWrite.Duration() {
+			d.slowFrom, d.slowUntil = time.Time{}, time.Time{}
+		} else {
+			d.slowFrom, d.slowUntil = cmp.Or(d.slowFrom, time.Now()), start
+		}
 	}
+}
+
+// Sluggish reports whether every write has been slow for a while. Many writes that shared one slow sync do not count.
+func (d *DiskTimer) Sluggish() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.slowUntil.Sub(d.slowFrom) >= sluggishFor
 }
 
 // Slowest returns the time of the last write, or of one that is still under way if that is longer.

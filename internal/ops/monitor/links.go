@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/ops/survey"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
 const (
@@ -19,22 +21,30 @@ const (
 	detourSettles = 8 * time.Second
 )
 
-// LinkTimer watches for slow links to other regions. It is safe for concurrent use.
+// LinkTimer watches for links that are slow, cut or lossy. It is safe for concurrent use.
 type LinkTimer struct {
-	Region string
-	Relays func() []config.Member
-	Probe  func(context.Context, []config.Member) []status.Link
+	Region  string
+	Relays  func() []config.Member
+	Probe   func(context.Context, []config.Member) []status.Link
+	Tallies func() map[roster.RelayID]transport.Tally
 	// AwaitLull returns once bidding is not at its peak, when a queue would pass for a slow link.
 	AwaitLull func(context.Context)
 
-	slow atomic.Pointer[map[string]*status.Slowness]
+	slow  atomic.Pointer[map[string]*status.Slowness]
+	lossy atomic.Pointer[map[string]*status.Loss]
 
 	mu            sync.Mutex
 	detouredSince map[string]time.Time
+	// unanswered counts the probes in a row that each voter has left unanswered, while gossip said that it was up.
+	unanswered map[roster.RelayID]int
 }
 
 // Run probes until ctx ends.
 func (t *LinkTimer) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { t.meterLoss(ctx) })
+	loops.Go(func() { t.findCuts(ctx) })
 	var paces status.Paces
 	for round := 0; wait.For(ctx, probeEvery); round++ {
 		t.AwaitLull(ctx)

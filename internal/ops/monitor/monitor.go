@@ -66,7 +66,7 @@ func (m *Monitor) Recent() status.Recent {
 		return missed
 	}
 	recent := status.Recent{Bidding: m.config.Recorder.Bidding(), Missed: lately(m.missed.Load()), MissedByProposer: lately(m.missedByProposer.Load())}
-	recent.DiskWrite = status.InMillis(m.config.Disk.Slowest())
+	recent.DiskWrite, recent.DiskSluggish = status.InMillis(m.config.Disk.Slowest()), m.config.Disk.Sluggish()
 	if m.astraySlots.Load() > 1 { // any node is slow to import a block now and then
 		recent.BeaconNodesAstray = m.astray.Load()
 	}

@@ -172,6 +172,11 @@ func (s *Story) bidItems() (items []item) {
 		}
 		told[bid.Bid] = true
 		course := newItem(short(bid.Block), "%s from %s, on parent %s", ether(bid.Value), s.builder(bid.Builder), short(bid.Parent))
+		if w := s.Winner; w != nil && w.Signed && w.Bid == bid.Bid && w.Inferred {
+			course.add("signed by the proposer, probably at this value")
+		} else if w != nil && w.Signed && w.Bid == bid.Bid {
+			course.add("signed by the proposer")
+		}
 		for _, entry := range entries {
 			if entry.item.Bid == bid.Bid {
 				course.add("reached %s at %s%s", entry.relay, moment(entry.item.Arrived), path(entry.item))

@@ -159,8 +159,13 @@ func (r *Recorder) Closed() auction.Slot {
 // OutcomeOf judges a sale in the ledger by this relay's own records.
 func (r *Recorder) OutcomeOf(row ledger.Row) Outcome {
 	story := r.ownStory(row.Key.Slot, saleOf(row), "")
-	if story.Outcome == Delivered && story.isHearsay() {
+	return story.SureOutcome()
+}
+
+// SureOutcome is Unknown for a delivered block until the witnesses' own nodes have gone on to the next slot.
+func (s *Story) SureOutcome() Outcome {
+	if s.Outcome == Delivered && s.isHearsay() {
 		return Unknown
 	}
-	return story.Outcome
+	return s.Outcome
 }

@@ -22,6 +22,8 @@ const (
 	clockTolerance Millis = 50
 	// slowWrite is so long that no bid of a slot's last second is saved here.
 	slowWrite Millis = 1000
+	// SluggishWrite is too slow for a disk that takes it every time, as a bid has 400 ms to reach every region.
+	SluggishWrite Millis = 200
 	// regionPatience lets a region be stale for a moment, as a few lost packets make it.
 	regionPatience Millis = 1000
 )
@@ -82,7 +84,8 @@ var checks = []struct {
 	{"no_spare_region", facts.noSpareRegion, "Put off restarts and upgrades until another region is back."},
 	{"voter_down", facts.voterDown, "Tell the operator of each relay that gives no answer in `tollgate status --all`."},
 	{followerDown, facts.followerDown, "Tell its operator. Builders and proposers that use only its URL get no service."},
-	{"link_cut", facts.linkCut, "Check the routes and firewalls for UDP in that direction."},
+	{linkCut, facts.linkCut, "Check the routes and firewalls for UDP in that direction."},
+	{linkLossy, facts.linkLossy, "Find where with `mtr --udp`. If only one relay loses packets, check its link and its load."},
 	{SettingsUnagreed, facts.settingsUnagreed, "Make `close_at` and `[on_chain_builder]` the same in every relay's roster file. No restart is needed."},
 	{"edit_ignored", facts.editIgnored, "Run `tollgate roster withdraw` to undo the edit. To change the setting, members approve what `tollgate roster next` prints."},
 	{"settings_differ", facts.settingsDiffer, "Agree on one value. A new `retention` applies when the relay restarts."},
@@ -242,7 +245,7 @@ func (f facts) noSpareRegion(found report) {
 func (f facts) voterDown(found report) {
 	for _, r := range f.Regions {
 		if !r.unreachable() && r.VotersUp < r.Voters {
-			found(r.Name, nil, "only %d of the %d voters in %s answer", r.VotersUp, r.Voters, r.Name)
+			found(r.Name, nil, "only %d of the %d voters in %s answer: no answer comes from %s", r.VotersUp, r.Voters, r.Name, Some(r.Down))
 		}
 	}
 	if f.Roster.Seats != "" { // so that a dead machine is not forgotten
@@ -261,6 +264,7 @@ func (f facts) linkCut(found report) {
 			found(r.Name+" either way", nil, "messages between %s and %s take a longer way, and it is not known yet which way is cut", f.Region, r.Name)
 		}
 	}
+	f.relaysCut(found)
 }
 
 func (f facts) diskRefusing(found report) {
@@ -276,8 +280,12 @@ func (f facts) archiveFailing(found report) {
 }
 
 func (f facts) diskSlow(found report) {
-	if f.Voter && f.Recent.DiskWrite >= slowWrite {
+	switch {
+	case !f.Voter:
+	case f.Recent.DiskWrite >= slowWrite:
 		found("", nil, "this relay's disk takes over %s for a write", slowWrite)
+	case f.Recent.DiskSluggish:
+		found("", nil, "this relay's disk takes over %s for every write", SluggishWrite)
 	}
 }
 

@@ -32,7 +32,7 @@ type Report struct {
 // NewReport picks what the other relays should know.
 func NewReport(terms config.Terms, health Health) Report {
 	return Report{terms, slices.DeleteFunc(slices.Clone(health), func(p Problem) bool {
-		return len(p.Stops) == 0 && !slices.Contains([]string{bidsRefused, bidsSlow, followerDown, diskSlow}, p.Check)
+		return len(p.Stops) == 0 && !slices.Contains([]string{bidsRefused, bidsSlow, followerDown, diskSlow, linkLossy}, p.Check) && p.Subject != betweenRelays
 	})}
 }
 

@@ -120,6 +120,8 @@ type Archive struct {
 type Recent struct {
 	// DiskWrite is the time of the last synced write, or of one under way if that is longer.
 	DiskWrite Millis `json:"disk_write_ms"`
+	// DiskSluggish is set while every write takes SluggishWrite or longer.
+	DiskSluggish bool `json:"disk_sluggish,omitempty"`
 	// Missed is the latest slot whose proposer signed one of this network's blocks in vain.
 	Missed *Mishap `json:"missed,omitempty"`
 	// MissedByProposer is the same where only the proposer is to blame.
@@ -178,6 +180,11 @@ type Region struct {
 	// VotersStoring have a disk that takes bids, and VotersPublishing a working beacon node.
 	VotersStoring    int `json:"voters_storing"`
 	VotersPublishing int `json:"voters_publishing"`
+	// Down names the voters that do not answer, and CutFrom those that do so only by way of another relay.
+	Down    []string `json:"down,omitempty"`
+	CutFrom []string `json:"cut_from,omitempty"`
+	// Loss is set while too many of its packets are lost.
+	Loss *Loss `json:"loss,omitempty"`
 }
 
 // Skew is a relay whose clock is out.

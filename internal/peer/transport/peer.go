@@ -38,6 +38,7 @@ type peer struct {
 	candidates []*candidate // welcomed, and not yet heard on
 	attempt    *attempt     // our handshake in progress
 	inbound    lossCount    // of the peer's control packets
+	tally      Tally
 	heard      time.Time
 	nudged     time.Time
 	complained time.Time

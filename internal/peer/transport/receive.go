@@ -123,6 +123,9 @@ func (p *peer) admit(a *arrival) (fresh, confirmed, restarted bool) {
 		p.inbound.add(float64(ahead-1), float64(ahead), lossMemory)
 		p.fromRegion.add(float64(ahead-1), float64(ahead))
 	}
+	if a.class == controlClass {
+		p.tally.add(ahead)
+	}
 	p.heard = a.at
 	return true, confirmed, restarted
 }

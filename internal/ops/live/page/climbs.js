@@ -116,7 +116,7 @@ export function pastAuctions(scene) {
     const reorg = climbs.some((climb) => climb.abandoned) ? html("span", { class: "bad" }, "reorg") : "";
     // The last leader may have come after the sale, and a relay that was down or cut off saw no bids.
     const sale = scene.winners?.find((winner) => winner.slot === slot);
-    const value = sale ? ether(sale.ether) + (sale.value_inferred ? "?" : "") : leader ? `best ${ether(best(leader))}` : "no bid seen";
+    const value = sale?.outcome === "missed" ? html("span", { class: "bad" }, "missed") : sale ? ether(sale.ether) + (sale.value_inferred ? "?" : "") : leader ? `best ${ether(best(leader))}` : "no bid seen";
     return html("figure", {},
       html("figcaption", {}, slotLink(slot, `slot ${slot}`), reorg, value),
       chart(scene, slot, SMALL));

@@ -28,6 +28,7 @@ function faultOf(from, region) {
   if (from === to) return null;
   if (isLost(region)) return { ends, ways: [], label: "Out of reach", tone: "bad", words: "" };
   if (region.detoured) return { ends, ways: [ends], label: "Cut", tone: "bad", words: "" };
+  if (region.loss) return { ends, ways: [back], label: "Lossy", tone: "warn", words: "" };
   if (!region.slow) return null;
   const ways = { out: [ends], back: [back], both: [ends, back], unknown: [] }[region.slow.way ?? "unknown"];
   return { ends, ways, label: "Slow", tone: "warn", words: region.slow.detail };
@@ -45,7 +46,7 @@ export const faultsIn = (views) =>
 export function byLink(faults) {
   /** @type {Map<string, Fault[]>} */
   const links = new Map();
-  for (const label of ["Out of reach", "Cut", "Slow"]) {
+  for (const label of ["Out of reach", "Cut", "Lossy", "Slow"]) {
     for (const fault of faults.filter((fault) => fault.label === label)) {
       const key = pair(fault.ends[0], fault.ends[1]);
       const known = links.get(key) ?? [];
@@ -88,6 +89,9 @@ export function inWords(links) {
   const silent = [...new Set(lost.map((fault) => fault.ends[1]))].sort();
   const lines = [...new Set(silent.map(askers))].map((from) =>
     line(lost[0], `no answer from ${list.format(silent.filter((to) => askers(to) === from))} comes to ${from}`));
+  const lossy = [...links.values()].flat().filter((fault) => fault.label === "Lossy");
+  const lossyLinks = new Set(lossy.map((fault) => `between ${list.format(fault.ends.toSorted())}`));
+  if (lossy.length > 0) lines.push(line(lossy[0], `too many packets are lost ${list.format([...lossyLinks].sort())}`));
   for (const [fault, fromOtherEnd] of links.values()) {
     const [from, to] = fault.ends;
     if (fault.label === "Slow") lines.push(line(fault, fault.words));

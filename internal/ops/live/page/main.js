@@ -17,7 +17,7 @@ async function get(path) {
   return response.json();
 }
 
-/** The header's states, gravest first. It shows the gravest that has lately held, but an answer ends silence at once. */
+/** The header's states. */
 const STATES = {
   silent: ["The relay does not answer", "bad"],
   unready: ["Not ready", "bad"],
@@ -25,29 +25,35 @@ const STATES = {
   ready: ["Ready", "good"],
 };
 
-/** @type {(all: [string, string[]][]) => string[][]} */
-const holdStates = holder();
 /** @type {(all: [string, Problem][]) => Problem[]} */
 const holdProblems = holder();
 
+/**
+ * The header sums up the lists below it, which hold what has lately been wrong. Only the sending end of a one-way cut has it as a problem.
+ * @type {() => string[]}
+ */
+function stateOfLists() {
+  if (part("problems").querySelector("li.bad")) return STATES.unready;
+  return part("problems").children.length + part("links").children.length > 0 ? STATES.warned : STATES.ready;
+}
+
 /** @type {(now: string[]) => void} */
 function showState(now) {
-  const lately = holdStates([[now[0], now]]).filter((state) => state === now || state !== STATES.silent);
-  const [text, tone] = Object.values(STATES).find((state) => lately.includes(state)) ?? now;
+  const [text, tone] = now;
   const state = part("state");
   // A screen reader announces each change.
   if (state.textContent !== text) state.textContent = text;
   state.className = tone;
-  document.body.classList.toggle("silent", lately.includes(STATES.silent));
+  document.body.classList.toggle("silent", now === STATES.silent);
 }
 
 /** @type {(status: Status) => void} */
 function drawHeader(status) {
   document.title = `${status.name} · Tollgate`;
   part("identity").textContent = `${status.name} · ${status.voter ? "voter" : "follower"} in ${status.region} · ${status.network}`;
-  showState(!status.ready ? STATES.unready : status.problems.length > 0 ? STATES.warned : STATES.ready);
   const lately = holdProblems(status.problems.map((problem) => [`${problem.check} ${problem.subject}`, problem]));
   draw("problems", problems(lately.sort((a, b) => Number(!a.stops) - Number(!b.stops))));
+  showState(stateOfLists());
 }
 
 /** @type {(status: Status, scene: Scene) => void} */
@@ -55,8 +61,7 @@ function drawPanels(status, scene) {
   const looks = scene.looks ?? [];
   const { map, faults } = regionMap(status, looks, part("map").clientWidth);
   draw("links", faults);
-  // Only the sending end of a one-way cut lists it as a problem.
-  if (faults.length > 0) showState(STATES.warned);
+  showState(stateOfLists());
   draw("vitals", vitals(status));
   draw("auction", currentAuction(scene, part("auction").clientWidth));
   draw("past", pastAuctions(scene));

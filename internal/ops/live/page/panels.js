@@ -3,12 +3,15 @@
 import { ether, html, note, shortHash, slotLink, span, svg, table } from "./dom.js";
 /** @import {Disk, Look, Problem, Round, Status, Winner} from "./types.js" */
 
+/** @type {(text: string) => (Node | string)[]} */
+const withCode = (text) => text.split(/`([^`]*)`/).map((words, i) => (i % 2 ? html("code", {}, words) : words));
+
 /** @type {(all: Problem[]) => Element[]} */
 export const problems = (all) =>
   all.map((problem) =>
     html("li", { class: problem.stops ? "bad" : "warn" },
-      html("strong", {}, problem.check), ` ${problem.detail}. `,
-      ["slot_missed", "proposer_failed"].includes(problem.check) ? slotLink(Number(problem.subject), "The whole story") : html("small", {}, problem.fix)));
+      html("strong", {}, problem.check), ...withCode(` ${problem.detail}. `),
+      ["slot_missed", "proposer_failed"].includes(problem.check) ? slotLink(Number(problem.subject), "The whole story") : html("small", {}, ...withCode(problem.fix))));
 
 /** @type {(label: string, value: string, tone?: string) => Element} */
 const vital = (label, value, tone = "") => html("div", {}, html("dt", {}, label), html("dd", { class: tone }, value));
@@ -33,6 +36,7 @@ export const vitals = (status) => [
   share("Beacon nodes", status.beacon_nodes.map((node) => node.connected), 1),
   vital("Validators", status.validators.toLocaleString("en")),
   vital("Awaiting repair", String(status.repair_pending)),
+  vital("Last disk write", span(status.recent?.disk_write_ms ?? null), status.problems.some((problem) => problem.check === "disk_slow") ? "warn" : ""),
   diskLife(status.disk, status.problems.some((problem) => problem.check === "disk_filling")),
 ];
 
@@ -75,12 +79,15 @@ export function agreement(looks, rounds) {
 /** @type {(row: Winner) => Element} */
 function outcome({ outcome }) {
   if (outcome === "delivered" || outcome === "missed") return html("span", { class: `dot ${outcome === "missed" ? "bad" : "good"}` }, outcome);
-  return html("span", { title: "This relay does not know whether the chain kept the block" }, "published");
+  return html("div", {}, html("span", {}, "published"), html("small", {}, " (not known to be on the chain)"));
 }
 
 /** @type {(rows: Winner[]) => Element} */
 export function winners(rows) {
   if (rows.length === 0) return note("No block has been published yet");
   return table(["Slot", "Value", "Builder", "Outcome", "Transactions", "Block"],
-    rows.map((row) => [slotLink(row.slot), (row.value_inferred ? "probably " : "") + ether(row.ether), row.builder, outcome(row), String(row.num_tx), shortHash(row.block)]));
+    rows.map((row) => [
+      slotLink(row.slot), row.block && (row.value_inferred ? "probably " : "") + ether(row.ether), row.builder, outcome(row),
+      row.unpublished ? "" : String(row.num_tx), row.block && shortHash(row.block),
+    ]));
 }
