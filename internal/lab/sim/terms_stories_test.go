@@ -1,0 +1,9 @@
+//go:build mutation
+
+package sim
+
+func init() {
+	for _, rule := range []string{"a token gives way to a signature that overtakes it", "a signature looks for a token's change that is under way"} {
+		stories[rule] = "TestASignatureAndATokenAreEachHeldUpAtEveryStep"
+	}
+}
