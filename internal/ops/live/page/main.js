@@ -66,7 +66,7 @@ function drawPanels(status, scene) {
   draw("auction", currentAuction(scene, part("auction").clientWidth));
   draw("past", pastAuctions(scene));
   draw("map", map);
-  draw("winners", [winners(scene.winners ?? [])]);
+  draw("winners", winners(scene.winners ?? []));
   draw("agreement", agreement(looks, scene.rounds ?? []));
 }
 

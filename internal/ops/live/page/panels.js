@@ -79,15 +79,16 @@ export function agreement(looks, rounds) {
 /** @type {(row: Winner) => Element} */
 function outcome({ outcome }) {
   if (outcome === "delivered" || outcome === "missed") return html("span", { class: `dot ${outcome === "missed" ? "bad" : "good"}` }, outcome);
-  return html("div", {}, html("span", {}, "published"), html("small", {}, " (not known to be on the chain)"));
+  return html("span", {}, "published");
 }
 
-/** @type {(rows: Winner[]) => Element} */
+/** @type {(rows: Winner[]) => Element[]} */
 export function winners(rows) {
-  if (rows.length === 0) return note("No block has been published yet");
-  return table(["Slot", "Value", "Builder", "Outcome", "Transactions", "Block"],
+  if (rows.length === 0) return [note("No block has been published yet")];
+  const list = table(["Slot", "Value", "Builder", "Outcome", "Transactions", "Block"],
     rows.map((row) => [
       slotLink(row.slot), row.block && (row.value_inferred ? "probably " : "") + ether(row.ether), row.builder, outcome(row),
       row.unpublished ? "" : String(row.num_tx), row.block && shortHash(row.block),
     ]));
+  return [list, note("Published means that no relay knows yet, or still knows, whether the chain kept the block")];
 }
