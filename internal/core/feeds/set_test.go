@@ -261,3 +261,17 @@ func TestAFarFutureEventStopsNothing(t *testing.T) {
 	require.Equal(t, []auction.Slot{11}, slotsOn([]auction.Slot{8999, 9000}, []auction.Slot{10, 11}), "one node of two is wrong")
 	require.Equal(t, []auction.Slot{9000}, slotsOn([]auction.Slot{0}, []auction.Slot{8999, 9000}), "the clock is behind")
 }
+
+func TestAnEarlierRootKeepsItsAttributesOnlyIfItCanHoldTheirParentHash(t *testing.T) {
+	for hash, kept := range map[byte]bool{'g': true, 'a': false} { // a is the later block's payload
+		s, f := joined()
+		earlier := on(hash, 'G')
+		s.watch(earlier)
+		f.Announce(earlier)
+		f.Announce(on(hash, 'A'))
+		word := auction.WordOn(s.View().Words, earlier.Opening.Key)
+		require.False(t, word.Announced)
+		require.Equal(t, kept, word.Placed)
+		require.Equal(t, kept, word.Stance.IsOnChain())
+	}
+}

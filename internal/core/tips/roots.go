@@ -1,6 +1,7 @@
 package tips
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -72,4 +73,12 @@ func (t *Table) ChooseOnRoot(held []auction.Key, fresh Fresh) (auction.Key, Stan
 		return held[max(0, slices.IndexFunc(held, t.Announces))], Disputed
 	}
 	return held[0], t.Judge(held[0], fresh)
+}
+
+// keepRoot has a revised word keep what was said of its root, unless the feed has other attributes for that root now.
+func keepRoot(w *auction.Word, old auction.Word, feed []auction.Word) {
+	corrected := slices.ContainsFunc(feed, func(rival auction.Word) bool { return rival.Key.Bare() == old.Key.Bare() && rival.Root == old.Root })
+	if w.Placed = w.Placed || old.Placed && (w.Announced || !corrected); w.Announced || w.Placed {
+		w.Root = cmp.Or(w.Root, old.Root)
+	}
 }

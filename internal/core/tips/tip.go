@@ -1,7 +1,6 @@
 package tips
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -110,10 +109,7 @@ func revise(before, feed []auction.Word, oldest auction.Slot) []auction.Word {
 		w := auction.WordOn(feed, old.Key)
 		replaced := slices.ContainsFunc(feed, func(rival auction.Word) bool { return rival.Key.Bare() == old.Key.Bare() && isLive(rival) })
 		w.Key, w.Announced = old.Key, w.Announced || old.Announced && !replaced
-		corrected := slices.ContainsFunc(feed, func(rival auction.Word) bool { return rival.Key.Bare() == old.Key.Bare() && rival.Root == old.Root })
-		if w.Placed = w.Placed || old.Placed && (w.Announced || !corrected); w.Announced || w.Placed {
-			w.Root = cmp.Or(w.Root, old.Root)
-		}
+		keepRoot(&w, old, feed)
 		isBack := w.Stance == auction.OnChain || old.Stance == auction.Orphaned && w.Stance != auction.Unknown
 		blockSuffices := old.OnlyShaken || old.Stance == auction.Doubtful && !doubtsPayload(old)
 		if isAgainst(old) && !w.Stance.IsAbandoned() && !isBack && (w.Stance != auction.BlockOnChain || !blockSuffices) {

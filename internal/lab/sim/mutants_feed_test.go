@@ -10,7 +10,7 @@ var feedMutants = []mutant{
 		"rivals, choose = held, g.tips.ChooseOnRoot", "_ = held",
 	},
 	{
-		"a restart keeps both roots of a parent hash", Available, "tips/tip.go",
+		"a restart keeps both roots of a parent hash", Available, "tips/roots.go",
 		"w.Placed || old.Placed && (", "w.Placed || false && (",
 	},
 	{
