@@ -11,6 +11,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/records/sales"
 )
 
+// windowSlots is how many slots a relay has in memory.
+const windowSlots = 3
+
 // keepSale syncs a sale, unless its process ends first.
 func (p *process) keepSale(e delivery.Keep) {
 	takes := 3 * ms
@@ -105,7 +108,8 @@ func (w *world) couldKnowValue(p *process, signed *block) bool {
 		return signed.bid.acked() && w.isQuorum(present)
 	}
 	rival := func(b *bid) bool { return b.Rank.Value != signed.bid.Rank.Value && (b.served || b.announced) }
-	return signed.bid.served && !slices.ContainsFunc(bids, rival) && !slices.ContainsFunc(w.relays, func(r *relay) bool { return !present(r) })
+	remembered := w.slotOnSale(w.now+clockError) < signed.Slot+windowSlots
+	return remembered && signed.bid.served && !slices.ContainsFunc(bids, rival) && !slices.ContainsFunc(w.relays, func(r *relay) bool { return !present(r) })
 }
 
 // checkKept demands that a timely block's payload leaves only once a quorum's disks have its sale, or the slot is half a second old.
@@ -123,7 +127,7 @@ func (w *world) demandRows(core group, newest auction.Slot) {
 			return core(r) && r.Voter && slices.ContainsFunc(r.disk.sales, func(s delivery.KeptSale) bool { return s.Root == signed.Root })
 		}
 		shown := signed.broadcast && !signed.invalid && !signed.unprovable && signed.importedBy == nil
-		return shown && signed.Slot+3 <= newest && !signed.unserved && !w.rosters.changing && slices.ContainsFunc(w.relays, keeps) && w.deliverable(signed.bid, core)
+		return shown && signed.Slot+windowSlots <= newest && !signed.unserved && !w.rosters.changing && slices.ContainsFunc(w.relays, keeps) && w.deliverable(signed.bid, core)
 	}
 	blocks := slices.SortedFunc(maps.Values(w.ledger.released), func(a, b *block) int { return a.Root.Compare(b.Root) })
 	for _, signed := range slices.DeleteFunc(blocks, func(b *block) bool { return !owed(b) }) {

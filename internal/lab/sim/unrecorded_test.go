@@ -33,7 +33,8 @@ func (s story) publishAsAllLosePower() error {
 	s.runFor(6 * s.slotDuration)
 	s.open(8)
 	if s.runFor(3 * s.slotDuration); !slices.Contains(s.ledger.recorded, signed.bid) {
-		return errors.New("the block is public, and has no delivered row")
+		s.violate(Recorded, "%v is public, and has no delivered row", signed.bid)
+		return errors.New("no row")
 	}
 	return nil
 }
@@ -149,5 +150,29 @@ func TestABlockIsRecordedThoughTheNodesLagAfterAPowerLoss(t *testing.T) {
 		require.Empty(t, s.ledger.recorded)
 		s.runFor(6 * s.slotDuration)
 		require.Contains(t, s.ledger.recorded, signed.bid)
+	})
+}
+
+// The relays that are left see just what they would of a block that was bid once.
+func TestNoValueIsStatedIfTheSignedBidsHoldersAreWiped(t *testing.T) {
+	tell(t, func(s story) {
+		first := s.bidEarly()
+		higher := s.raise(first, 3000, usEast)
+		s.offersProposer(s.follower(usEast), higher)
+		s.runUntil(s.slotStart(first.Key.Slot))
+		signed := s.sign(higher)
+		s.publishAndDie(signed)
+		for _, r := range s.relays {
+			s.stop(r, powerLoss, ms)
+			if r.disk.has(higher) {
+				r.disk.drop(higher)
+				r.disk.damaged.flash(s.now)
+			}
+		}
+		s.runFor(6 * s.slotDuration)
+		s.open(9)
+		s.runFor(3 * s.slotDuration)
+		require.True(t, signed.hasRow)
+		require.False(t, s.statesAValue())
 	})
 }

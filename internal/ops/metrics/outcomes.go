@@ -22,7 +22,7 @@ func newOutcomes(registry prometheus.Registerer) outcomes {
 	o := outcomes{
 		builderBids: counter("builder_bids_total", "Bids that came in at this relay, by the builder that they name and by answer. "+
 			"A bid may be refused before its signature is checked.", "builder", "outcome"),
-		auctionsWon: counter("builder_auctions_won_total", "Slots that closed with the builder's bid on top. Every relay counts each slot.", "builder"),
+		auctionsWon: counter("builder_auctions_won_total", "Slots in which the builder's block was delivered. Every relay counts each slot.", "builder"),
 		slots:       counter("slots_total", "Slots by what became of them, as far as this relay's own clients were concerned.", "outcome"),
 	}
 	// An alert on a rate misses the first event of a series that did not exist.
@@ -37,7 +37,7 @@ func (o outcomes) BuilderBid(builder string, result error) {
 	o.builderBids.WithLabelValues(cmp.Or(builder, unlisted), outcomeOf(result)).Inc()
 }
 
-// AuctionWon counts a slot for the builder whose bid was the best.
+// AuctionWon counts a slot for the builder whose block was delivered.
 func (o outcomes) AuctionWon(builder string) {
 	o.auctionsWon.WithLabelValues(cmp.Or(builder, unlisted)).Inc()
 }

@@ -127,7 +127,6 @@ func (m *Monitor) closeSlot(slot auction.Slot, before, now *status.Status) {
 		if best, found := record.Best(); found {
 			builder := auction.PublicKey(best.Builder)
 			line = append(line, "best_wei", auction.Value(best.Value).String(), "block", best.Block.String(), "builder", builder.String())
-			c.Metrics.AuctionWon(c.BuilderName(builder))
 		}
 	}
 	for _, counter := range []string{"offers", "uploads", "launches", "saved"} {
@@ -162,6 +161,9 @@ func (m *Monitor) reviewAll(ctx context.Context, self string, first, end auction
 }
 
 func (m *Monitor) review(ctx context.Context, self string, slot auction.Slot) {
+	if sold := m.config.Teller.Sale(slot); sold != nil {
+		m.config.Metrics.AuctionWon(m.config.BuilderName(auction.PublicKey(sold.Builder)))
+	}
 	story := m.config.Teller.Review(ctx, self, slot)
 	if ctx.Err() != nil || story.Outcome == slots.Unknown {
 		return

@@ -55,7 +55,7 @@ func (t *Teller) AskChain(ctx context.Context, slot auction.Slot, payloadIn func
 	if !wait.For(ctx, r.network.SlotStart(slot+1).Sub(r.now())-r.network.SlotDuration/12) {
 		return
 	}
-	story := r.ownStory(slot, t.sale(slot), "")
+	story := r.ownStory(slot, t.Sale(slot), "")
 	if story.Outcome != Delivered || story.Winner != nil && story.builtOn(story.Winner.Block) {
 		return
 	}

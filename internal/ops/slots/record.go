@@ -173,14 +173,24 @@ func (r *Record) Abandoned() int {
 	return len(slices.DeleteFunc(slices.Clone(r.Parents), func(p Parent) bool { return p.Abandoned == nil }))
 }
 
-// Best returns the best bid on a parent that is still on the chain.
+// Best returns the best bid that still leads on a parent that is still on the chain.
 func (r *Record) Best() (best Bid, found bool) {
 	for _, leader := range r.Leaders {
-		if parent := r.parent(leader.Parent); parent != nil && parent.Abandoned == nil && leader.compare(best) >= 0 {
+		if parent := r.parent(leader.Parent); parent != nil && parent.Abandoned == nil && r.stillLeads(leader.Bid) && leader.compare(best) >= 0 {
 			best, found = leader.Bid, true
 		}
 	}
 	return best, found
+}
+
+// stillLeads reports whether a bid was the last to lead on its parent. One that was replaced may be higher than that.
+func (r *Record) stillLeads(bid Bid) bool {
+	for _, leader := range slices.Backward(r.Leaders) {
+		if leader.Parent == bid.Parent {
+			return leader.Bid == bid
+		}
+	}
+	return false
 }
 
 // Of the leaders and entries, a summary keeps this many.

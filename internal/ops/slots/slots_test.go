@@ -93,6 +93,15 @@ func TestAPledgedBidLeadsFromBeforeItPassed(t *testing.T) {
 	require.Contains(t, fmt.Sprint(new(tell(t, r)).bidItems()[1]), "became the best at "+moment(0)+" at a")
 }
 
+func TestABidThatWasReplacedIsNotTheBest(t *testing.T) {
+	r, lowered := newRelay(), bidFor(12)
+	r.Leading(bidFor(40))
+	r.Leading(lowered)
+	best, _ := r.Details(Span{slot, 1})[0].Best()
+	require.Equal(t, bidOf(key, lowered.Rank), best)
+	require.Equal(t, best, tell(t, r).Winner.Bid)
+}
+
 func TestWhatBecameOfASlot(t *testing.T) {
 	block, foreign := ours.Rank.BlockHash, auction.Hash{9}
 	for name, c := range map[string]struct {

@@ -39,7 +39,7 @@ func NewTeller(
 func (t *Teller) Tell(ctx context.Context, span Span) (stories Stories) {
 	replies := t.survey.Ask(ctx, survey.Patience, t.relays(), span)
 	for _, slot := range span.slots() {
-		story := t.recorder.story(slot, t.sale(slot), t.recorder.withLeavers(slot, replies))
+		story := t.recorder.story(slot, t.Sale(slot), t.recorder.withLeavers(slot, replies))
 		if story.Winner != nil {
 			t.name(&story, story.Winner.Bid)
 		}
@@ -54,8 +54,8 @@ func (t *Teller) Tell(ctx context.Context, span Span) (stories Stories) {
 	return stories
 }
 
-// sale returns the ledger's bid for a slot, or nil. Unlike the records, it outlives restarts and the relay that published.
-func (t *Teller) sale(slot auction.Slot) *Winner {
+// Sale returns the ledger's bid for a slot, or nil. Unlike the records, it outlives restarts and the relay that published.
+func (t *Teller) Sale(slot auction.Slot) *Winner {
 	if row, found := t.delivered(slot); found {
 		return saleOf(row)
 	}
@@ -80,7 +80,7 @@ const mostReviewers = 64
 // since another may have served or published the block. So a quiet network sends nothing.
 func (t *Teller) Review(ctx context.Context, self string, slot auction.Slot) Story {
 	span := Span{slot, 1}
-	story := t.recorder.ownStory(slot, t.sale(slot), self)
+	story := t.recorder.ownStory(slot, t.Sale(slot), self)
 	_, unsure := first(story.blocks(), func(q Request) bool { return q.Refusal.Code != auction.UnknownBid })
 	unsure = story.Outcome == Unsold && unsure || story.Outcome == Delivered && story.isHearsay()
 	if story.Outcome == Missed || story.Outcome == Empty || story.Outcome == Unknown || unsure || story.disputed {

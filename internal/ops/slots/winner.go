@@ -28,7 +28,7 @@ func (s *Story) winner() *Winner {
 	for _, group := range groups(s.leaders(), func(l Leader) Bid { return l.Bid }) {
 		if bid := group[0].item.Bid; s.signed(bid.Block) {
 			signed = append(signed, bid)
-		} else if slices.Contains(standing, bid.Parent) {
+		} else if slices.Contains(standing, bid.Parent) && slices.ContainsFunc(s.Witnesses, func(w Witness) bool { return w.stillLeads(bid) }) {
 			best = append(best, bid)
 		}
 	}
