@@ -674,3 +674,15 @@ These await a second reader.
 | The simulator's Gloas proposers name a root that shares its hash | They named none. Late blocks have a new range of seeds, so that the old ones keep their chains |
 | `TestANodeThatSaysItDroppedEventsHasHadAGap` is replaced by two tests | It demanded that the stream end, which was [C18](bugs/c18-dropped-events.md). They demand the gap, the events after it, and a reorg inside it |
 | `TestAParentThatOnlyABackupEverHadIsNotServed` expects the word's root, and two tests of fork choice call the new reader | Their assertions are otherwise the same |
+
+## Tests changed for the agreed settings
+
+These await a second reader.
+
+| Test | Change |
+|---|---|
+| `TestAStakeThatBelongsToAnotherAddressIsNeitherBidNorToppedUp` | The members approve the other address, since an edit in place is now ignored. Its assertions are the same |
+| `TestEditsOfAPlannedFileApplyToTheRosterInForce` | It no longer expects a planned file's `close_at` to apply early, which is now forbidden. `TestOnlyAnApprovedRosterDecidesMoney` checks that an edited one does nothing |
+| `TestTermsAreWhatIsInForceAndIgnoreTheOrderOfLists` | Renamed. `close_at` comes from the file, as the other keys do, since no relay reads it only at its start |
+| The simulator's stake world | In one slot of eleven the network's block is somebody else's sale, and half of the background audits lack the rows. No draw changed, and the takings must still be exact |
+| `core/stake`'s and `ops/onchain`'s set-ups, and `closing_test.go` | They follow new signatures. The first marks its blocks as sold |

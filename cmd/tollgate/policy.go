@@ -86,11 +86,12 @@ func (c *rosterValidateCmd) compare(ctx context.Context, r *config.Roster) (err 
 // describeChange says what a roster does to the settings that decide money.
 func describeChange(out io.Writer, before, next *config.Roster) {
 	differences := before.Policy().Differences(next.Policy())
-	if len(differences) == 0 {
+	switch {
+	case len(differences) == 0:
 		fmt.Fprintln(out, "It changes none of the settings that decide money.")
-	} else if next.FirstSlot > 0 {
+	case next.FirstSlot > 0:
 		fmt.Fprintf(out, "From slot %d, or as soon after as it takes over, it changes:\n", next.FirstSlot)
-	} else {
+	default:
 		fmt.Fprintln(out, "From the slot in which it takes over, it changes:")
 	}
 	for _, d := range differences {

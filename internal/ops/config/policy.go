@@ -79,7 +79,7 @@ func (p *Policy) Text() string {
 func (p *Policy) Settings() Terms {
 	t := Terms{}
 	if p.CloseAt != nil {
-		t["close_at"] = p.CloseAt.Duration.String()
+		t["close_at"] = p.Closing().String()
 	}
 	if p.RequireSimulator {
 		t["require_simulator"] = "true"
