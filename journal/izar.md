@@ -1,6 +1,6 @@
 # Izar: one-time signatures on 40 relays
 
-This is a design, and none of it is built. It follows the draft in consensus-specs 96c24f0 (`specs/izar`). No figure here is measured.
+This is a design. Only [the making and registering of the key](pq-key.md) is built. It follows the draft in consensus-specs 96c24f0 (`specs/izar`). No figure here is measured.
 
 ## The problem
 
@@ -52,12 +52,10 @@ A relay that crashes every 5 s would end it in one, so voters must limit each re
 - **A snapshot of a running machine is resumed.** Its memory has the counter. A lease therefore lapses after a few slots unless the voters renew it, and each renewal states the counter, which may not fall.
   That finds a twin, but not before it could sign. Operators must not snapshot memory.
 - **A member who is dishonest.** Each holds the seed, and can already spend the stake.
-- **The same seed in two networks,** such as a rehearsal. Derive the seed from the key file, the chain's id and the network's name.
+- **The same seed in two networks,** such as a rehearsal. Each key is made for one builder on one chain, from a fresh seed. Deriving it from the BLS key would give it to whoever breaks BLS.
 
 ## Also to do
 
-- Register a key while in Heze. An unregistered builder is exited at the fork. No Beacon API endpoint short of the whole state lists registrations,
-  so today's warning in `status` and `doctor` does not depend on one.
 - Signatures are 96 bytes in our types, the stream and stored headers. No spec says yet how submissions and request auth are signed.
 - A block can carry 1.3 MB of signatures, and requests have nine lists. Check the limits on bodies and on the blocks that relays pass on.
 - Measure signing. A range needs its own part of the tree, which should be computed when it is leased.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -21,7 +22,7 @@ import (
 type builderPQRegisterCmd struct {
 	Beacon    string         `required:"" placeholder:"URL" help:"A beacon node of the chain to register on."`
 	PQKeyFile string         `name:"pq-key-file" default:"builder-pq-key.toml" help:"The key that 'tollgate builder-pq-key' made."`
-	Contract  config.Address `default:"${pq_contract}" env:"TOLLGATE_PQ_CONTRACT" placeholder:"ADDRESS" help:"The contract of EIP-8483 that takes builders' keys, by default ${default}."`
+	Contract  config.Address `env:"TOLLGATE_PQ_CONTRACT" placeholder:"ADDRESS" help:"The contract that takes builders' keys, if it is not where EIP-8483's draft puts it."`
 }
 
 func (c *builderPQRegisterCmd) Help() string {
@@ -40,7 +41,7 @@ func (c *builderPQRegisterCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	tx, err := onchain.RegisterPQKey(ctx, chain, key, tree, c.Contract)
+	tx, err := onchain.RegisterPQKey(ctx, chain, key, tree, cmp.Or(c.Contract, config.Address(eth.PQContract)))
 	if err != nil {
 		return err
 	}

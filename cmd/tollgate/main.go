@@ -9,8 +9,6 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
-
-	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 )
 
 type commands struct {
@@ -54,7 +52,6 @@ func main() {
 		kong.Description("An MEV-Boost relay that runs as one network across several regions."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.ShortUsageOnError(),
-		kong.Vars{"pq_contract": eth.PQContract},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	code := 0

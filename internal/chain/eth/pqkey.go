@@ -12,12 +12,11 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-const (
-	// PQContract takes builders' post-quantum keys. EIP-8483 is a draft, and may move it.
-	PQContract = "0xfdA7E1f25B9142e1E4E3e2B01cF8Be40620b8483"
-	// ProofLeaf signs a post-quantum key's proof of possession, and nothing else.
-	ProofLeaf = 0
-)
+// ProofLeaf signs a post-quantum key's proof of possession, and nothing else.
+const ProofLeaf = 0
+
+// PQContract takes builders' post-quantum keys. EIP-8483 is a draft, and may move it.
+var PQContract = common.HexToAddress("0xfdA7E1f25B9142e1E4E3e2B01cF8Be40620b8483")
 
 // PossessionDigest is what a builder's post-quantum key signs to prove that it is that builder's.
 func PossessionDigest(chainID uint64, builder auction.PublicKey, key xmss.PublicKey) [32]byte {

@@ -6,8 +6,6 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/xmss"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -25,7 +23,7 @@ func (s *Server) postPQRegistration(w http.ResponseWriter, r *http.Request) {
 	var tx eth.Transaction
 	const keyAt, proofAt, size = 48, 88, 2352
 	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 8<<10)).Decode(&tx)
-	if err != nil || tx.ChainID != chainID || tx.To != common.HexToAddress(eth.PQContract) || tx.From == nil || len(tx.Data) != size {
+	if err != nil || tx.ChainID != chainID || tx.To != eth.PQContract || tx.From == nil || len(tx.Data) != size {
 		writeError(w, http.StatusBadRequest, "send the transaction that `tollgate builder-pq-register` printed for this chain")
 		return
 	}
