@@ -20,7 +20,7 @@ func (r *Relay) openTreasury() (err error) {
 	r.stakeBook, err = stakebook.Open(replicated.Config{
 		Dir: filepath.Join(r.setup.Relay.DataDir, "stake"), Self: self, Roster: r.home().Members(), Peers: r.calls, Group: &r.tables, Writable: r.store.Writable, Logger: r.log,
 	}, r.setup.Roster.Network(), r.policies.SetAdopted)
-	r.adopter = policy.NewAdopter(&r.policies, self, r.calls, r.stakeBook, r.log)
+	r.adopter = policy.NewAdopter(&r.policies, self, r.calls, r.transport.Mismatches, r.stakeBook, r.log)
 	r.treasury = &onchain.Treasury{
 		Accounts: onchain.NewAccounts(r.onChain, r.beacon, r.stakeBook, self, r.calls, r.log), Simulated: r.simulator != nil, PaymentCap: r.preferences.PaymentCap,
 	}

@@ -10,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,9 +37,10 @@ type Status struct {
 	Level   struct {
 		Offers level.Range `json:"offers"`
 	} `json:"level"`
-	ClockAhead status.Millis `json:"clock_ahead_ms"`
-	Regions    []Region      `json:"regions"`
-	Peers      []Peer        `json:"peers"`
+	ClockAhead status.Millis     `json:"clock_ahead_ms"`
+	Regions    []Region          `json:"regions"`
+	Peers      []Peer            `json:"peers"`
+	Terms      map[string]string `json:"terms"`
 }
 
 // Region counts a region's voters, and those that the relay hears.
@@ -49,9 +52,12 @@ type Region struct {
 
 // Peer is a relay with which something is amiss.
 type Peer struct {
+	Name     string `json:"name"`
 	Region   string `json:"region"`
 	Voter    bool   `json:"voter"`
 	Mismatch string `json:"mismatch"`
+	// Terms is nil unless they differ.
+	Terms map[string]string `json:"terms"`
 }
 
 // whyWait fails while a voter runs neither release. The old relays could then lose their quorum, with a header out, before the new ones have one.
@@ -73,10 +79,24 @@ func (s *Status) whyWait() error {
 			short = append(short, r.Name)
 		}
 	}
-	if len(short) == 0 || 2*working <= len(s.Regions) {
+	if 2*working <= len(s.Regions) {
 		return nil
+	} else if len(short) == 0 {
+		return s.whyUnagreed()
 	}
 	return fmt.Errorf("a voter runs neither release in %s: start it, or wait until its seat has moved", strings.Join(short, ", "))
+}
+
+// whyUnagreed fails while the relays' files differ on what decides money. New relays cannot see an old one's file, and do not wait for it.
+func (s *Status) whyUnagreed() error {
+	for _, p := range s.Peers {
+		for _, key := range slices.Concat(slices.Sorted(maps.Keys(s.Terms)), slices.Sorted(maps.Keys(p.Terms))) {
+			if p.Terms != nil && p.Terms[key] != s.Terms[key] && (key == "close_at" || strings.HasPrefix(key, "on_chain_builder.")) {
+				return fmt.Errorf("`%s` is %q here, but %q at %s: make it the same, as `tollgate status` says", key, s.Terms[key], p.Terms[key], p.Name)
+			}
+		}
+	}
+	return nil
 }
 
 // Job waits for one relay's moment.

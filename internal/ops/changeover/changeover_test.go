@@ -45,7 +45,7 @@ func stopsAt(t *testing.T, slot auction.Slot, drain time.Duration, says func(sin
 
 func TestARelayStopsHalfWayThroughASlot(t *testing.T) {
 	changed, ahead, stranded := oldRelay(1, 1, 0), oldRelay(1, 1, 1), oldRelay(1, 0, 0)
-	changed.Peers, ahead.ClockAhead = []Peer{{"c", true, "the wire version is 8 there, and 7 here"}}, 3000
+	changed.Peers, ahead.ClockAhead = []Peer{{Region: "c", Voter: true, Mismatch: "the wire version is 8 there, and 7 here"}}, 3000
 	for name, c := range map[string]struct {
 		slot        auction.Slot
 		drain, want time.Duration
@@ -66,7 +66,7 @@ func TestARelayStopsHalfWayThroughASlot(t *testing.T) {
 }
 
 func TestNoRelayStopsWhileAVoterRunsNeitherRelease(t *testing.T) {
-	for _, peer := range []Peer{{}, {"c", false, "the wire version is 8 there, and 7 here"}, {"c", true, "the handshake fails"}} {
+	for _, peer := range []Peer{{}, {Region: "c", Voter: false, Mismatch: "the wire version is 8 there, and 7 here"}, {Region: "c", Voter: true, Mismatch: "the handshake fails"}} {
 		at, err := stopsAt(t, 101, time.Second, func(since time.Duration) (Status, error) {
 			s := oldRelay(1, 1, 1)
 			if time.Second < since && since < time.Minute {
@@ -76,6 +76,20 @@ func TestNoRelayStopsWhileAVoterRunsNeitherRelease(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.Equal(t, 66*time.Second, at)
+	}
+}
+
+func TestNoRelayStopsWhileTheFilesDifferOnMoney(t *testing.T) {
+	for key, want := range map[string]time.Duration{"on_chain_builder.wallet": 66 * time.Second, "close_at": 66 * time.Second, "retention": 18 * time.Second} {
+		at, err := stopsAt(t, 101, time.Second, func(since time.Duration) (Status, error) {
+			s := oldRelay(1, 1, 1)
+			if since < time.Minute {
+				s.Peers = []Peer{{Terms: map[string]string{key: "another"}}}
+			}
+			return s, nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, want, at, key)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/directory"
 	"github.com/tollgate-relay/tollgate/internal/ops/survey"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
 // The pause between polls doubles from firstPause to lastPause, since files that differ may do so for days.
@@ -37,14 +38,16 @@ type Adopter struct {
 	table  Table
 	files  *survey.Survey[struct{}, string]
 	log    *slog.Logger
+	// mismatches has the peers whose hellos fail.
+	mismatches func() map[roster.RelayID]transport.Mismatch
 }
 
 // NewAdopter also shows this relay's file to its peers.
-func NewAdopter(k *Keeper, self roster.RelayID, peers rpc.Peers, table Table, log *slog.Logger) *Adopter {
+func NewAdopter(k *Keeper, self roster.RelayID, peers rpc.Peers, mismatches func() map[roster.RelayID]transport.Mismatch, table Table, log *slog.Logger) *Adopter {
 	return &Adopter{k, self, table, survey.New(peers, self, "policy.file", func(context.Context, struct{}) string {
 		own, _ := k.In(directory.LastSlot)
 		return own.Text()
-	}), log}
+	}), log, mismatches}
 }
 
 // Run returns once the newest roster has an agreed policy, as every later one then has.
@@ -80,7 +83,12 @@ func (a *Adopter) round(ctx context.Context, poll *stake.Poll, newest *config.Ro
 	}
 	// Two followers have no session.
 	votes := newest.Members().Votes(a.self)
-	relays := slices.DeleteFunc(slices.Clone(newest.Relays), func(m config.Member) bool { return !votes && !m.Voter })
+	// A relay that has yet to change over sells nothing beside a new quorum, and its late operator must not stop the stake.
+	// `tollgate change-over` has compared its file already.
+	failing := a.mismatches()
+	relays := slices.DeleteFunc(slices.Clone(newest.Relays), func(m config.Member) bool {
+		return !votes && !m.Voter || failing[m.ID].Theirs < failing[m.ID].Ours
+	})
 	var asked []roster.RelayID
 	answers, names := map[roster.RelayID]string{}, map[roster.RelayID]string{}
 	for i, reply := range a.files.Ask(ctx, survey.Patience, relays, struct{}{}) {
