@@ -23,6 +23,8 @@ const (
 func (a *Admission) replace(offer *Offer) (taken bool) {
 	key := a.place(offer)
 	replacement := lanes.Offer{Request: offer.Request, Key: key, Rank: offer.Rank, Sequence: offer.Sequence, ParentRoot: offer.ParentRoot, Trusted: offer.Listed && offer.Authenticated}
+	unread := *offer
+	replacement.Again = func() { a.take(unread, a.Now) }
 	over := a.whyOver(key)
 	shut := cmp.Or(over, a.whyShut(key))
 	refusal := cmp.Or(offer.Refusal, shut)

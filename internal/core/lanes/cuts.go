@@ -45,6 +45,7 @@ func (k *Keeper) Tick() {
 		k.review()
 		k.withdrawBarred()
 		k.passOver()
+		k.tellFates()
 	}
 	if slices.ContainsFunc(k.lanes, func(l *lane) bool { return len(l.owed)+len(l.refusals) > 0 }) {
 		k.WakeAt(k.nextReview)

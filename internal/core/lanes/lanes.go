@@ -69,6 +69,8 @@ type Offer struct {
 	ParentRoot auction.Hash
 	// Trusted is set if the builder is listed, and has proved that it is the sender. Anyone can replay a signed trace.
 	Trusted bool
+	// Again screens it again, unread.
+	Again func()
 	// overtaken is set if it was declined as stale. It ends no bid while a later one may yet take that bid's place.
 	overtaken bool
 }
@@ -211,10 +213,16 @@ func (k *Keeper) settle(l *lane, sequence uint64) {
 	for len(l.owed) > 0 && l.owed[0].Sequence <= sequence {
 		r := l.owed[0]
 		l.owed[0], l.owed, r.abandoned = nil, l.owed[1:], true
-		if r.answer != nil && k.hasLapsed(r) {
+		switch {
+		case r.answer == nil:
+		case k.hasLapsed(r):
 			k.Refuse(r.Request, NotNeeded)
-		} else if r.answer != nil {
+		case !k.hasANewRoot(r):
 			k.Emit(*r.answer)
+		case r.Request == l.latest.Request && r.Sequence <= l.confirmed:
+			r.Again()
+		default:
+			k.Refuse(r.Request, NotNeeded)
 		}
 	}
 }
@@ -226,6 +234,12 @@ func (k *Keeper) hasLapsed(r *replacement) bool {
 		root = r.ParentRoot
 	}
 	return root != auction.Hash{} && !k.node.IsBeaten(r.Key, root, &r.Rank)
+}
+
+// hasANewRoot reports whether it calls an unread bid beaten on one root, though another that the bid may win on has since been announced.
+func (k *Keeper) hasANewRoot(r *replacement) bool {
+	_, unread := r.answer.Refusal.BeatenOn()
+	return unread && !k.node.IsBeaten(r.Key, r.ParentRoot, &r.Rank)
 }
 
 // Forget drops what concerns the slots that have left the window.

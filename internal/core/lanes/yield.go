@@ -104,6 +104,7 @@ func (k *Keeper) passOver() {
 func (k *Keeper) mark(m *message.Lowered) {
 	if len(k.window.Lanes(m.Key)) > 0 {
 		k.window.Parent(m.Key).Change(func(ls register.Lanes) register.Lanes { return ls.Lower(m.Sequence, &m.Lowering) })
+		k.window.Parent(m.Key).Remember(register.Step{Bid: auction.Cut(m.Key, m.To.Builder, m.Sequence+1), VisibleAt: m.From})
 		k.WakeAt(k.Now + max(m.From-k.NetworkTime, 0))
 	}
 }

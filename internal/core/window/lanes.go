@@ -17,7 +17,11 @@ type Parent struct {
 	// Unpledged are the lanes as they would be had no bid been pledged.
 	Unpledged register.Lanes
 	Ceilings  register.Ceilings
+	// FatesTold is set once the relay has said when each bid was replaced.
+	FatesTold bool
 
+	// past has each builder's steps for the whole slot, where the lanes keep only the latest.
+	past map[auction.PublicKey]*register.Register
 	digested register.Lanes
 	digest   auction.Hash
 }
@@ -48,7 +52,30 @@ func (p *Parent) Merge(step register.Step) (changed bool) {
 	return changed
 }
 
+// Remember notes a step that replaces its builder's earlier ones, or a cut that stands for the news of such an offer.
+func (p *Parent) Remember(step register.Step) {
+	builder := step.Bid.Rank.Builder
+	if p.past == nil {
+		p.past = map[auction.PublicKey]*register.Register{}
+	}
+	if p.past[builder] == nil {
+		p.past[builder] = new(register.Register)
+	}
+	p.past[builder].Merge(step)
+}
+
+// ReplacedAt returns the earliest stamp of what has taken a bid's place, or zero.
+func (p *Parent) ReplacedAt(bid *auction.Bid) time.Duration {
+	if past := p.past[bid.Rank.Builder]; past != nil && bid.Sequence != 0 {
+		if at, found := past.Passes(bid); found {
+			return at
+		}
+	}
+	return 0
+}
+
 func (p *Parent) mergeStep(step register.Step) (changed bool) {
+	p.Remember(step)
 	if p.Lanes, changed = p.Lanes.Merge(step); changed {
 		host.Assert(p.Lanes.Of(step.Bid.Rank.Builder).IsStaircase(), "each step of a lane is newer than the last, and visible later")
 	}

@@ -49,6 +49,8 @@ type bid struct {
 	cut          payload.Payload
 	// flaw is what validation will find, and unfit what a story has its relay find in the trace.
 	flaw, unfit *auction.Refusal
+	// fate adds up what relays have said of its end.
+	fate *auction.Fate
 	// pledge is nil unless it has been offered on collateral.
 	pledge *pledge
 

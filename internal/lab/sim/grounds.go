@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/stake"
@@ -27,11 +30,21 @@ func (p *process) grounds(offered auction.Bid) delivery.Grounds {
 	return g
 }
 
-// nobodyMaySell reports whether a story, or its builder's invalid block in the slot before, has put a bid in doubt, and every relay would refuse its header.
+// nobodyMaySell reports whether a story has put a bid in doubt, and every relay would refuse its header.
 func (w *world) nobodyMaySell(b *bid) bool {
-	doubted := b.doubted
-	for _, signed := range w.ledger.blocks {
-		doubted = doubted || signed.invalid && signed.Slot+1 == b.Key.Slot && signed.bid.Rank.Builder == b.Rank.Builder
-	}
-	return doubted && len(w.list(func(r *relay) bool { return r.up() && r.process.grounds(b.Bid).WhyNotSell(&b.Bid) == nil })) == 0
+	return b.doubted && len(w.list(func(r *relay) bool { return r.up() && r.process.grounds(b.Bid).WhyNotSell(&b.Bid) == nil })) == 0
+}
+
+// isSuspectAt reports whether a relay holds a bid's builder suspect, and rightly: a quorum's nodes
+// have lacked its payload of the slot before, and no news of an import can be counted on to have come.
+func (w *world) isSuspectAt(p *process, b *bid) bool {
+	return p.grounds(b.Bid).LastSlot.Bars(b.Key, b.Rank.Builder) != nil && slices.ContainsFunc(slices.Collect(maps.Values(w.ledger.blocks)), func(signed *block) bool {
+		return signed.Slot+1 == b.Key.Slot && signed.BlockHash != b.Key.Parent && w.underSomeRoster(only(signed.blamedBy...), most) && !w.mustKnowOfImport(p, signed) &&
+			slices.ContainsFunc(w.ledger.byBlock[signed.BlockHash], func(sold *bid) bool { return sold.Rank.Builder == b.Rank.Builder })
+	})
+}
+
+func (w *world) mustKnowOfImport(p *process, signed *block) bool {
+	at := signed.importedAt
+	return signed.importer != nil && w.now > at+newsTime && w.side(p.relay, at)(signed.importer.relay) && w.net.stormy.absentSince(at) && !w.net.off
 }

@@ -27,6 +27,9 @@ type replacements struct {
 	// offered are those that a sender with the right to has sent, and answered those of which it has had the promise.
 	offered  []*bid
 	answered []replacement
+	// sent has each of those offered, at each of its sequences.
+	sent     []replacement
+	barredAt map[auction.PublicKey]time.Duration
 	steps    map[auction.Hash]*bid
 	barred   map[auction.PublicKey]bool
 	// suspicions are those that stand.
@@ -77,6 +80,9 @@ func (w *world) sequence(b *bid) *bid {
 		w.replacements.offered = append(w.replacements.offered, b)
 	}
 	b.sequence = w.replacements.lastSequence
+	if b.mayReplace() {
+		w.replacements.sent = append(w.replacements.sent, replacement{bid: b, sequence: b.sequence, at: w.now})
+	}
 	w.replacements.steps[auction.StepID(b.ID, b.sequence)] = b
 	return b
 }
@@ -88,7 +94,13 @@ func (w *world) bidOfStep(id auction.Hash) *bid {
 // bar blocks a builder, as an operator does.
 func (w *world) bar(builder int) {
 	w.logf("builder %d is blocked", builder)
-	w.replacements.barred[builderKey(builder)] = true
+	all, key := &w.replacements, builderKey(builder)
+	if all.barredAt == nil {
+		all.barredAt = map[auction.PublicKey]time.Duration{}
+	}
+	if !all.barred[key] {
+		all.barred[key], all.barredAt[key] = true, w.now
+	}
 }
 
 // replaceAtRandom follows a bid with lower and higher ones at any relays, with its own block at a lower value, or with itself again.
@@ -163,7 +175,7 @@ func (w *world) checkReplacements(p *process, q headers.Query, served *bid) {
 			}
 		case r.stored && q.Moment == nil && (served == nil || served.Key == r.Key && r.Rank.Beats(&served.Rank)) && r.Key.Bare() == q.Key:
 			w.count("checked: a stored bid is passed over")
-			if !w.mayHaveEnded(r) && !w.nobodyMaySell(r.bid) && (served != nil || len(w.rivals(q.Key)) == 1) {
+			if !w.mayHaveEnded(r) && !w.nobodyMaySell(r.bid) && !w.isSuspectAt(p, r.bid) && (served != nil || len(w.rivals(q.Key)) == 1) {
 				w.violate(Stands, "%v served %v, though %v was stored %v earlier and nothing has replaced it", p, served, r.bid, w.now-r.at)
 			}
 		}
