@@ -14,6 +14,8 @@ var lanesMutants = []mutant{
 	{"a ceiling ends a bid that came before it", Replaced, "window/lanes.go", "p.Ceilings.Cuts(held)...", "p.Ceilings.Cuts(held)[:0]..."},
 	{"a reply has the ceilings that its asker lacks", Replaced, "gossip/lanes.go", "append(p.Ceilings.MissingFrom(known.Ceilings), missing...)", "missing"},
 	{"a ceiling spares a bid that is no higher", Stands, "register/ceilings.go", " && isBelow(ceiling, bid)", ""},
+	{"a bid is replaced only by a later step", TrueFate, "register/past.go", "compareTo(r.steps[i], bid) > 0", "compareTo(r.steps[i], bid) >= 0"},
+	{"a firm bid is never called replaced", TrueFate, "window/lanes.go", " && bid.Sequence != 0 {", " {"},
 	{"a bid in doubt gives way", Stands, "lanes/cuts.go", "k.passOver()", ""},
 	{"a bid in doubt is not cut", Stands, "delivery/grounds.go", "g.Builder.Serve(bid) != nil", "g.WhyNotSell(bid) != nil"},
 	{"a stake that has stopped backs no bid", Stands, "delivery/grounds.go", "p.Staked && p.Stake.Stopped()", "false"},

@@ -2,12 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -279,5 +281,21 @@ func TestALoweringThatComesAfterTheSaleIsToldThatTheAuctionHasClosed(t *testing.
 		s.runFor(100 * ms)
 		_, code := s.replace(key, 10, 2, entry)
 		require.Equal(t, auction.AuctionClosed, code)
+	})
+}
+
+func TestARefusalWaitsForItsCeiling(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		key := s.open(1)
+		s.settleOn(key, s.store(key, 100, 2, s.follower(usEast)))
+		s.replacing = true
+		s.storm(weather{loss: 1, kinds: []reflect.Type{reflect.TypeFor[*message.Cuts]()}}, 8*time.Second)
+		low := s.unfitBid(key, 10, 2)
+		for range 2 {
+			low.refusal = nil
+			code := s.answerTo(low, s.follower(tokyo))
+			s.runFor(2 * staleLimit)
+			require.Equal(t, auction.Unavailable, code)
+		}
 	})
 }
