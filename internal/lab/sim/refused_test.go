@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -206,15 +208,20 @@ func TestARefusedLoweringOutlastsItsRelayAndReachesOneThatMissedIt(t *testing.T)
 		key, first, second := s.open(1), s.follower(usEast), s.follower(euNorth)
 		floor := s.save(key, 50, euWest)
 		s.replacing, s.simulation = true, 1500*ms
-		s.offer(s.sequence(s.newBid(key, 500, 2)), first)
+		high := s.sequence(s.newBid(key, 500, 2))
+		s.offer(high, first)
+		passes := s.now + s.simulation
 		s.runFor(200 * ms)
-		far := func(r *relay) bool { return r.Region == tokyo }
-		s.cut(far, group(far).others, 300*ms)
+		s.cut(in(tokyo).others, in(tokyo), 300*ms)
 		require.Equal(t, auction.Malformed, s.answerTo(s.unfitBid(key, 100, 2), second))
-		s.cut(only(second), only(second).others, 5*time.Second)
-		for s.runFor(900 * ms); s.now < s.slotStart(0)+4*time.Second; s.runFor(5 * ms) {
-			s.serves(s.follower(tokyo), floor)
+		s.stop(second, crash, 500*ms)
+		s.runUntil(passes)
+		// So Tokyo has the bid well before any other relay's cut for it.
+		s.storm(weather{loss: 1, kinds: []reflect.Type{reflect.TypeFor[*message.State](), reflect.TypeFor[*message.Via]()}}, staleLimit)
+		for end := s.now + time.Second; s.now < end; s.runFor(5 * ms) {
+			s.askHeader(s.voters(tokyo)[0], key, nil, func(a host.Answer) { assert.NotSame(t, high, s.ledger.find(a.Bid)) })
 		}
+		s.settleOn(key, floor)
 	})
 }
 
@@ -289,7 +296,7 @@ func TestARefusalWaitsForItsCeiling(t *testing.T) {
 		key := s.open(1)
 		s.settleOn(key, s.store(key, 100, 2, s.follower(usEast)))
 		s.replacing = true
-		s.storm(weather{loss: 1, kinds: []reflect.Type{reflect.TypeFor[*message.Cuts]()}}, 8*time.Second)
+		s.storm(weather{loss: 1, kinds: []reflect.Type{reflect.TypeFor[*message.Cuts](), reflect.TypeFor[*message.Via]()}}, 8*time.Second)
 		low := s.unfitBid(key, 10, 2)
 		for range 2 {
 			low.refusal = nil

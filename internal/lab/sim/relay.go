@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/lanes"
 	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -295,6 +296,8 @@ func (p *process) perform(effect host.Effect) {
 		p.world.noteLeading(p, e.Key, nil)
 	case window.Opened:
 		p.watch(e.Opening.Key)
+	case lanes.Fates:
+		p.world.checkFates(p, e)
 	case window.Forget:
 		p.carrier.EndSlot(p.clocks().Mono)
 	case window.Learned:
