@@ -35,9 +35,10 @@ Pulls name the ceilings, so a fresh relay has them all, and so does a checkpoint
 | Who must know of it? | Every fresh relay, by gossip | Holders alone, which would refuse the copy or report it. A holder that restarts forgets which bids it has seen |
 | A builder that raises past a limit needs a ceiling for each offer | A relay sends them at most every 100 ms. Past 16 it joins the two nearest in value that have no known bid between them | Joining the oldest, which keeps the lowest value for ever and ends every valid bid that takes longer than 16 offers. Refusing with `overloaded`, which hides the true reason |
 | When does one that is implied go? | Once the other has counted for 300 ms | At once, which would let a late bid show until the newer stamp. Giving the newer the older stamp, which dates a replacement before it was sent |
-| A parent with no auction | Up to eight get ceilings. Otherwise the refusal waits until an earlier bid would have stopped waiting for its parent | A ceiling for any near slot. This was built: voters cannot vote in a slot that nobody has announced, and seed 500052000174 got `unavailable` |
+| A parent with no auction | Up to eight get ceilings, in any slot that is announced or on sale. A voter that is asked writes that slot to its disk, so that it may vote. For any other parent the refusal waits until an earlier bid would have stopped waiting for it | Both were built. Ceilings without that write got no votes, and seed 500052000174 got `unavailable`. The wait alone missed a bid in a slot that only its own relay had heard of, in seed 1500077000063 |
 
 So it is exact for up to 16 rising refusals while one bid is checked. Beyond that a bid at another relay may be ended though no offer lowered it. The builders' manual has always allowed that.
+A bid can still outlive a refused lowering on a parent that gets no ceiling, if only its own relay knows the auction for over 500 ms and the refusing one hears of it later.
 
 **Checks.** `P7-replaced` now holds every final refusal to its promise, and a quarter of the seeds' replacements are refused unread. `P7-stands` no longer lets a refused raise excuse a bid's end.
 

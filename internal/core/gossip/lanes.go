@@ -31,6 +31,11 @@ func (g *Gossip) MergeCut(cut *auction.Bid, visibleAt time.Duration) {
 	}
 }
 
+// MayTakeBids reports whether a slot has been announced, or is on sale and may have been at some other relay.
+func (g *Gossip) MayTakeBids(slot auction.Slot) bool {
+	return slot <= g.window.Newest() || slot <= g.host.SlotOnSale(g.host.NetworkTime) && g.mayOpen(slot)
+}
+
 // TellFollowers passes news of a lane on to them.
 func (g *Gossip) TellFollowers(m message.Message) { g.sendDownstream(m) }
 

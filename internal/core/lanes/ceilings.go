@@ -63,7 +63,7 @@ func (cs ceilings) joined(known []*auction.Bid) ceilings {
 	return cs
 }
 
-// takesCeilings reports whether a lane's parent has an auction, or is in a slot that has, so that voters can vote.
+// takesCeilings reports whether a lane's parent has an auction, or may have one at another relay.
 func (k *Keeper) takesCeilings(l *lane) bool {
 	isUnannounced := func(p *window.Parent) bool { return len(k.window.Rivals(p.Key)) == 0 }
 	room := maxUnannounced
@@ -74,7 +74,7 @@ func (k *Keeper) takesCeilings(l *lane) bool {
 			room--
 		}
 	}
-	return room > 0 && l.key.Slot >= k.window.Oldest() && l.key.Slot <= k.window.Newest()
+	return room > 0 && l.key.Slot >= k.window.Oldest() && k.node.MayTakeBids(l.key.Slot)
 }
 
 // seek starts a round for the ceilings that a lane wants, unless one is under way for them.

@@ -50,6 +50,7 @@ type Node interface {
 	CutStamp() time.Duration
 	// Vote reports whether this relay may vote in a slot, and if so notes that it has.
 	Vote(auction.Slot) bool
+	MayTakeBids(auction.Slot) bool
 	// FreshAt returns the time before which this relay has all that a quorum had stored for a slot.
 	FreshAt(auction.Slot) time.Duration
 	// IsBeaten reports whether a firm bid beats a rank in every auction that a bid on a parent and root may be meant for.

@@ -14,8 +14,16 @@ type forLanes struct{ n *Node }
 func (v forLanes) MergeCut(cut *auction.Bid, visibleAt time.Duration) {
 	v.n.gossip.MergeCut(cut, visibleAt)
 }
-func (v forLanes) CutStamp() time.Duration     { return v.n.gossip.Visibility.CutStamp() }
-func (v forLanes) Vote(slot auction.Slot) bool { return v.n.vote(slot) }
+func (v forLanes) CutStamp() time.Duration { return v.n.gossip.Visibility.CutStamp() }
+
+func (v forLanes) MayTakeBids(slot auction.Slot) bool { return v.n.gossip.MayTakeBids(slot) }
+
+func (v forLanes) Vote(slot auction.Slot) bool {
+	if v.MayTakeBids(slot) {
+		v.n.recovery.Expect(slot) // a ceiling may come before any auction does
+	}
+	return v.n.vote(slot)
+}
 
 func (v forLanes) FreshAt(slot auction.Slot) time.Duration { return v.n.gossip.FreshAt(slot) }
 

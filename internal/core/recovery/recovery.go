@@ -110,6 +110,8 @@ type Recovery struct {
 	notInForceAt time.Duration
 	// heardOf is the highest slot that a peer knows of, which after a power loss may be in nobody's window.
 	heardOf auction.Slot
+	// expected is the highest slot in which a vote has been asked for before any auction.
+	expected auction.Slot
 }
 
 // New starts a recovery. The marks are those of the relay's other rosters, or nil if it has none.
@@ -156,7 +158,7 @@ func (r *Recovery) Untouched() (slot auction.Slot, known bool) {
 
 func (r *Recovery) newest() auction.Slot {
 	_, newest := r.node.Slots()
-	return max(newest, r.record.Slot)
+	return max(newest, r.record.Slot, r.expected)
 }
 
 func (r *Recovery) catchingUp() bool {
@@ -272,6 +274,12 @@ func (r *Recovery) Save() {
 		r.record.LostBids = r.record.LostBids && !r.record.Witness
 		r.host.Emit(Save{Record: r.marks.Onto(r.host.Roster, r.record)})
 	}
+}
+
+// Expect has the disk brought up to a slot that is on sale, though no auction in it is known.
+func (r *Recovery) Expect(slot auction.Slot) {
+	r.expected = max(r.expected, slot)
+	r.Save()
 }
 
 // Renew notes that a new or restored folder is up to date, so that what peers remember of an earlier one is not held against it.

@@ -9,6 +9,7 @@ var lanesMutants = []mutant{
 	{"a reply has the steps beneath a pledge", Replaced, "gossip/lanes.go", "missing = append(missing, step)", ""},
 	{"a refusal waits for a quorum's ceiling", Replaced, "lanes/refused.go", "!k.takesCeilings(l) && ", ""},
 	{"a refusal outwaits a bid that waits for its slot", Replaced, "lanes/refused.go", "r.arrived+ParentPatience", "r.arrived"},
+	{"a slot that is on sale takes ceilings", Replaced, "gossip/lanes.go", " || slot <= g.host.SlotOnSale(g.host.NetworkTime) && g.mayOpen(slot)", ""},
 	{"a ceiling that is given up ends nothing", Replaced, "lanes/ceilings.go", "return other == c }); won {", "return other == c }); true {"},
 	{"a ceiling ends a bid that comes after it", Replaced, "window/lanes.go", "p.mergeStep(step), p.Ceilings.Cuts(step)", "p.mergeStep(step), nil"},
 	{"a ceiling ends a bid that came before it", Replaced, "window/lanes.go", "p.Ceilings.Cuts(held)...", "p.Ceilings.Cuts(held)[:0]..."},

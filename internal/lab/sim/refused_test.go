@@ -226,14 +226,12 @@ func TestARefusedLoweringOutlastsItsRelayAndReachesOneThatMissedIt(t *testing.T)
 }
 
 func TestARefusedLoweringEndsABidThatWaitsForItsParent(t *testing.T) {
-	for _, slotIsOpen := range []bool{false, true} {
-		tellInSlotsOf(t, 12*time.Second, func(s story) {
-			if slotIsOpen {
-				s.open(1)
-			}
-			s.runFor(settleTime)
+	for _, slot := range []auction.Slot{1, 2} { // the second is not on sale yet
+		tellInSlotsOf(t, 6*time.Second, func(s story) {
+			s.open(1)
+			s.runUntil(s.slotStart(1) - time.Second)
 			s.replacing = true
-			key := s.newKey(1)
+			key := s.newKey(slot)
 			s.offer(s.sequence(s.newBid(key, 500, 2)), s.follower(usEast))
 			s.after(400*ms, func() { s.reorg(key) })
 			require.Equal(t, auction.Malformed, s.answerTo(s.unfitBid(key, 100, 2), s.follower(euNorth)))
@@ -304,5 +302,21 @@ func TestARefusalWaitsForItsCeiling(t *testing.T) {
 			s.runFor(2 * staleLimit)
 			require.Equal(t, auction.Unavailable, code)
 		}
+	})
+}
+
+func TestARefusedLoweringEndsABidInASlotThatOnlyItsOwnRelayHasHeardOf(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		s.runFor(settleTime)
+		s.replacing, s.simulation = true, 1500*ms
+		key, first := s.newKey(1), s.follower(usEast)
+		s.announce(key, only(first))
+		s.runFor(50 * ms)
+		s.offer(s.sequence(s.newBid(key, 500, 2)), first)
+		require.Equal(t, auction.Malformed, s.answerTo(s.unfitBid(key, 100, 2), s.follower(euNorth)))
+		s.stop(s.follower(euNorth), crash, 500*ms)
+		s.reorg(key)
+		s.runFor(2 * time.Second)
+		s.settleOn(key, nil)
 	})
 }
