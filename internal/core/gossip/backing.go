@@ -37,6 +37,6 @@ func (g *Gossip) undercuts(a *window.Auction, fresh tips.Fresh) bool {
 		}
 		// No request is answered as of a moment before the horizon.
 		lowest := a.Register.Winner(visibility.Horizon(g.host.NetworkTime), freshness.Never).Bid
-		return (lowest == nil || top.Rank.Beats(&lowest.Rank)) && g.tips.MayBeBacked(rival.Key, fresh) && g.tips.Judge(rival.Key, fresh) != tips.Abandoned
+		return (lowest == nil || top.Rank.Beats(&lowest.Rank)) && g.tips.MayBeBacked(rival.Key, fresh) && !g.tips.IsSeenGone(rival.Key, fresh)
 	})
 }

@@ -65,3 +65,9 @@ func union(a, b []auction.Key) []auction.Key {
 	slices.SortFunc(keys, auction.Key.Compare)
 	return slices.Compact(keys)
 }
+
+// IsSeenGone reports whether an auction is abandoned, and some node has seen its own parent go.
+// That another root of the same hash has gone is a reason not to serve it, and none to serve less than its bids.
+func (t *Table) IsSeenGone(key auction.Key, fresh Fresh) bool {
+	return t.Judge(key, fresh) == Abandoned && t.any(func(tip *Tip) bool { return tip.on(key).Stance.IsAbandoned() })
+}

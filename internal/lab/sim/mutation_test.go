@@ -158,6 +158,15 @@ var stories = map[string]string{
 	"only a quorum moves the window":                           "TestTwoVotersThatRunAheadMoveNobodysWindow",
 	"a voter that resumes merges its checkpoint":               "TestAClaimOutlastsACrashOfEveryRelay",
 	"a quorum settles no tie for the higher bid":               "TestNoDateIsRefusedWhenThatLeavesABareQuorum",
+
+	"a refusal waits for a quorum's ceiling":           "TestARefusalWaitsForItsCeiling",
+	"a ceiling that is given up ends nothing":          "TestARefusalWaitsForItsCeiling",
+	"a refusal outwaits a bid that waits for its slot": "TestARefusedLoweringEndsABidThatWaitsForItsParent",
+	"a slot that is on sale takes ceilings":            "TestARefusedLoweringEndsABidInASlotThatOnlyItsOwnRelayHasHeardOf",
+	"a ceiling ends a bid that comes after it":         "TestARefusedLoweringEndsABidThatAnotherRelayIsSimulating",
+	"a reply has the ceilings that its asker lacks":    "TestARefusedLoweringOutlastsItsRelayAndReachesOneThatMissedIt",
+	"only a root that is seen gone frees lower bids":   "TestNoLowerBidIsServedThanOneOnARootThatIsOnlySupposedGone",
+
 	"a vote expires": "TestForgottenVotesAcknowledgeNothing",
 }
 
