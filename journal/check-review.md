@@ -686,3 +686,15 @@ These await a second reader.
 | `TestTermsAreWhatIsInForceAndIgnoreTheOrderOfLists` | Renamed. `close_at` comes from the file, as the other keys do, since no relay reads it only at its start |
 | The simulator's stake world | In one slot of eleven the network's block is somebody else's sale, and half of the background audits lack the rows. No draw changed, and the takings must still be exact |
 | `core/stake`'s and `ops/onchain`'s set-ups, and `closing_test.go` | They follow new signatures. The first marks its blocks as sold |
+
+## Ceilings, fates and suspects
+
+These await a second reader.
+
+| Change | Reason |
+|---|---|
+| `P7-stands` lets a relay pass over a bid if it holds the builder suspect, a quorum's nodes did lack that builder's payload, and no import need be known. It used to ask that the block be invalid and every running relay know | [The old check was not the promise](bugs/p7-suspect-passed-over.md). **The new one is looser** where other relays do not know yet, or the block was valid. It is stricter where no quorum lacked the payload |
+| `P7-replaced` also holds a final refusal to ending higher bids. `P7-stands` takes no refused raise as an excuse | Stricter |
+| A quarter of the replacements in seeds with replaceable bids are refused unread | New traffic, so those seeds play differently |
+| E21's two tests are plain | It is fixed |
+| `core/trust`'s forfeits with no cause stand for earlier releases', and others are given a cause. `TestABidIsRunOnceWhereverItEnters` also checks that | Their assertions are otherwise the same |

@@ -12,5 +12,6 @@
 
 **Cost.** While two auctions share a root, a bid that is truly beaten may get `not_needed` too.
 
-**One seed still fails, on a true answer.** In 1500041009099 the new attributes had another root. The bid named none, and was told `beaten_on` the old root, where a better one was stored.
-That answer is kept, since it lets the relay read the bid and offer it again on its own root. The check judges it by the feed at the end of the wait, and was left as it is.
+**A new root.** In 1500041009099 and 1500041001376 the new attributes had another root. The bid named none, and was told `beaten_on` the old one, though its relay knew of the new by then.
+Such a bid is now screened again as its wait ends, and so is stored on the new root. A plain `not_needed` would have passed the check too, but lost the bid.
+Both seeds fail at b5f9d0b1, and pass there with that change. `TestAReplacementIsStoredIfANewRootIsAnnouncedWhileItsAnswerWaits` failed first.

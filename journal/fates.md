@@ -1,0 +1,15 @@
+# When each bid was replaced
+
+**The problem.** The data API listed bids that were higher than the one sold, and nothing said that they had been replaced. With a builder that lowered its bid in each slot, a tester (a model) found that 87 of 105 sales looked short.
+
+**What is stated.** A time by which the builder had replaced the bid, or it had been withdrawn. It is the earliest stamp of a later step in its lane, or of news that it was lowered. Every stamp is after the offer that caused it, so the statement holds whatever a relay has missed.
+Missing news can only make the time later, or leave it out. Relays' facts merge by taking the earliest.
+
+| Question | Choice | What lost, on paper |
+|---|---|---|
+| Which time? | When relays could first pass the bid over, which is what an audit of a sale needs | When it was last served, which no relay knows. When the later offer came, which only its entry relay knows |
+| Who says? | Every relay works it out from its lanes, as the slot ends | The entry relay, which may have died |
+| A bid that is sent again? | Its last sequence counts, and a firm sending counts over all | The first, which would call a standing bid replaced |
+| By a bid or by a cut? | Not stated | A cut is only how a relay stands in for an offer that it has not stored, so builders and pools could not read anything into it |
+
+The simulator's `true-fate` fails if a builder had sent nothing later by the stated time, and was not blocked.
