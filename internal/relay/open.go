@@ -160,6 +160,10 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 }
 
 func (r *Relay) openStore(ctx context.Context, head auction.Slot) (bids *store.Store, err error) {
+	// A running relay of v0.6.1 may have lost its store's lock, and still has this one.
+	if err := kv.CheckUnused(filepath.Join(r.setup.Relay.DataDir, "registrations")); err != nil {
+		return nil, fmt.Errorf("open %s: %w", r.setup.Relay.DataDir, err)
+	}
 	r.archive.closed = r.closedStore()
 	options := store.Options{Network: r.network.ID(), Logger: r.log, Fault: r.faults.disk}
 	err = r.awaitDisk(ctx, head, func() (err error) {

@@ -34,6 +34,23 @@ func MakeDir(files vfs.FS, dir string) error {
 	return SyncDir(files, parent)
 }
 
+// lockName is the file that Pebble locks.
+const lockName = "LOCK"
+
+// CheckUnused fails if another process has a database open. Whatever else is wrong with it is left to Open.
+func CheckUnused(dir string) error {
+	if _, err := vfs.Default.Stat(vfs.Default.PathJoin(dir, lockName)); err != nil {
+		return nil //nolint:nilerr // nobody has ever locked it
+	}
+	lock, err := Lock(vfs.Default, dir)
+	if err == nil {
+		return lock.Close()
+	} else if IsDiskFault(err) {
+		return nil
+	}
+	return err
+}
+
 // Lock takes the lock of a database's folder.
 func Lock(files vfs.FS, dir string) (*pebble.Lock, error) {
 	lock, err := pebble.LockDirectory(dir, files)
@@ -64,6 +81,9 @@ func SyncTree(files vfs.FS, root string) error {
 	syncs.SetLimit(parallelSyncs)
 	var visit func(path string) error
 	visit = func(path string) error {
+		if files.PathBase(path) == lockName {
+			return nil // it is empty, and closing it would give up this process's lock
+		}
 		info, err := files.Stat(path)
 		if err != nil || !info.IsDir() && !info.Mode().IsRegular() {
 			return unlessOutOfReach(err)
