@@ -698,3 +698,21 @@ These await a second reader.
 | A quarter of the replacements in seeds with replaceable bids are refused unread | New traffic, so those seeds play differently |
 | E21's two tests are plain | It is fixed |
 | `core/trust`'s forfeits with no cause stand for earlier releases', and others are given a cause. `TestABidIsRunOnceWhereverItEnters` also checks that | Their assertions are otherwise the same |
+
+## Tests changed for one protocol
+
+These await a second reader. [The design](one-protocol.md) says why.
+
+| Test | Change |
+|---|---|
+| `TestNobodyFollowsAMisledVoterAtLevel6` (K22), `TestABidThatWaitsIsRepairedBesideVotersOfV060` (A14), `TestRepairIsPendingWhileVotersOfV060DisownABidThatWaits`, `TestRepairIsPendingWhileAVoterOfV060LacksAFrailList`, `TestNoMarkIsMadeWhileARelayOfTheLastReleaseRuns`, `TestOldBidsAndTheirTracesOutlastFaultsAtLevel6`, `TestSeedsAtTheLastReleasesLevel` | Deleted, since no relay runs below level 8 |
+| The repairer's archive tests, and `TestABlobIsCheckedAndSentOnceIfItIsShared` | They lose their runs at level 6 |
+| `TestAGloasHeaderHasTheCoinbase` | It makes a header of level 6 by cutting the coinbase out, and still reads it |
+| `TestARunOfV060IsNotTakenForALoss` | It loses the half in which v0.6.0 runs after this release |
+| `TestBeatenBidsDoNotMakeARelayLookStalledToAnEarlierGateway` (L19) | Renamed. It loses the half that was expected to fail, and that would still fail |
+| The simulator's tests of levels, one mutant, the scenario `upgrade`, `TestANewFoundingKeepsTheLevel` and the tester's `refound-level` | They rise from 8 to a pretended 9. A new founding is at level 8 or above |
+| `lab/wire` | The pins of levels 6 and 7 go, but for the checkpoint's, which may only grow |
+| Tests of `core/membership` and of the store's format | Their messages name level 8, and their folders format 5 |
+| The tester's `operations --earlier` | Relays change over by the command, 5 s apart, and must reach level 8. Each must then pass `status`, which used to be only awaited. `--held` and the act `swap` no longer apply |
+| The tester's two cases `upgrade` | They start from v0.6.x: a builder is blocked by command, going back on copies takes `recover --lost-disks`, and the old release's refusal names level 8 |
+| The tester's `second-start-marks` | The earlier release assembles the roster |
