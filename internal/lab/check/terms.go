@@ -35,13 +35,11 @@ func termsKept(x *evidence.Index, c *Check) {
 		var against []history.Record
 		explained := false
 		for _, terms := range inForce(x, asked, func(t *history.Terms) *history.Call { return &t.Call }, from, until) {
-			for _, list := range inForce(x, x.AddressLists, func(l *history.AddressList) *history.Call { return &l.Call }, from, until) {
-				for _, kept := range terms.MayKeep(x.AddressLists, x.Skew) {
-					if bid := contradiction(x, a, served, terms, list.With(kept)); bid == nil {
-						explained = true
-					} else {
-						against = append(against, terms, list, bid)
-					}
+			for _, list := range listsUnder(x, terms, from, until) {
+				if bid := contradiction(x, a, served, terms, list); bid == nil {
+					explained = true
+				} else {
+					against = append(against, terms, list, bid)
 				}
 			}
 		}
@@ -51,6 +49,16 @@ func termsKept(x *evidence.Index, c *Check) {
 			c.fail(a.Key.Slot, "whichever terms and list were in force, a relay judged some bid by others", against...)
 		}
 	}
+}
+
+// listsUnder returns what some terms may have avoided in a period: a list in force, with the one that they keep.
+func listsUnder(x *evidence.Index, terms *history.Terms, from, until history.Time) (lists []*history.AddressList) {
+	for _, list := range inForce(x, x.AddressLists, func(l *history.AddressList) *history.Call { return &l.Call }, from, until) {
+		for _, kept := range terms.MayKeep(x.AddressLists, x.Skew) {
+			lists = append(lists, list.With(kept))
+		}
+	}
+	return lists
 }
 
 // shownBids returns those that any relay served, or showed as its best.

@@ -3,6 +3,7 @@ package preferences
 import (
 	"encoding/binary"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -97,7 +98,7 @@ func TestASlotKeepsItsTermsAndItsListAtARelayThatHeardOnlyOfLaterOnes(t *testing
 	n, tables := openAll(t)
 	n.SetDown(true, 5)
 	filtered, first, second := signedAt(1, eth.Terms{Filtered: true}), []eth.Address{{1}, {2}}, []eth.Address{{3}}
-	both := append(first[:2:2], second...) // a signed filter keeps its list
+	both := slices.Concat(first, second) // a signed filter keeps its list
 	setList := func(list []eth.Address) error {
 		_, err := tables[0].SetAddresses(t.Context(), list, noon)
 		return err
