@@ -716,3 +716,19 @@ These await a second reader. [The design](one-protocol.md) says why.
 | The tester's `operations --earlier` | Relays change over by the command, 5 s apart, and must reach level 8. Each must then pass `status`, which used to be only awaited. `--held` and the act `swap` no longer apply |
 | The tester's two cases `upgrade` | They start from v0.6.x: a builder is blocked by command, going back on copies takes `recover --lost-disks`, and the old release's refusal names level 8 |
 | The tester's `second-start-marks` | The earlier release assembles the roster |
+
+## Tests that changed when sales were written down
+
+These await a second reader. [sales.md](sales.md) has the design.
+
+| Test | Change |
+|---|---|
+| The simulator's `true-record` | Rewritten (`sim/sales.go`). A stated value must be the signed one under any fault. New: a payload waits for disks, a released block gets a row, and a value is there when relays could know it. **Weaker:** a block bid once may lack a value if no quorum has run and been in reach since its auction opened. A guess is no longer checked to be at least the signed value, or a served one, except in the stories |
+| `TestNoFailedBidIsRecordedAsDeliveredInTurmoil`, `TestNoOtherValueIsStatedThoughTheSignedBidIsLost`, `TestAnOrphanedBlockIsRecorded…` | Expected failures made plain. The first adds seed 255. The seeds play differently now |
+| `TestABlockIsRecordedThoughSlowDisksLosePower…` | Wanted a supposed row, and now a true one with its value |
+| `TestABlockSoldElsewhereHasNoRow…` (two) | One test of three cases. It cannot inject the look at the chain, which is gone |
+| `TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid` | Replaced by `TestNoValueIsStatedWhileAnotherCopyMayHaveBeenPledged`. Before Gloas only a pledged bid is served on staged copies |
+| `TestVotersRecordABlockWhosePublisherDied` (ledger) | Replaced by `TestAnEarlierReleasesNoticeBecomesARow`. The simulator's story of a publisher's death is unchanged |
+| `absent_test.go`, `forgotten_test.go`, `TestNoValueIsSureIfEveryRelayMayHaveLostAnother`, `TestTheRelayThatServedABetterBidRaisesAnEstimate` | Deleted with their mechanisms. The third is covered by the stricter T11 test |
+| The ledger's tests of old marks | They store those marks directly, and assert the same |
+| Mutants | "The record is the bid that was served" and "a relay that has gone silent serves while it is fresh" went with their rules. Five are new, and seven were moved |

@@ -30,7 +30,4 @@ Two fresh seeds of c3ed6385, 1000041003268 and 1125041000040, fail `available` f
 
 ## Seeds that break a record
 
-In seed 255 at c3ed6385 (`true-record`) 22 of 23 relays were wiped after a sale and every clock was set back, and a relay was then sure of the block's other value. That is [T11's lost bid](bugs/t11-recorded-value.md), but with no `value_inferred`.
 
-Seed 1500041000565 fails `true-record` at 44f36f6a. A Gloas block was bid at 13, and at 14, which failed its simulation. The proposer signed the 13, and after a cut and a crash a relay recorded the 14.
-That is what [M12](bugs/m12-failed-raise-recorded.md) was to have fixed, and its cause here was not traced.

@@ -1,4 +1,4 @@
-# E24: one reboot listed a block that another relay had sold (partly fixed)
+# E24: one reboot listed a block that another relay had sold
 
 **Found by** a tester (a model), on running relays of c3ed6385. [X11's](x11-no-row-after-an-outage.md) fix caused it.
 
@@ -17,3 +17,5 @@
 **What is left,** under X11. A voter that has only restarted since cannot deny the sale either. So one reboot gives the row if most regions restart before that voter asks, as the tester showed.
 `TestABlockSoldElsewhereHasNoRowAfterOneRebootAndRestarts` is expected to fail. No field of a reply tells a restart from a reboot once the slot has left the window.
 A new one could go by the `sales` folder, and was not built: a wiped voter's is empty, so it would deny a true sale.
+
+**Since.** No row is guessed from the chain any more, which ends this and its costs: see [sales.md](../sales.md).

@@ -14,3 +14,5 @@
 A second tester (a model) showed that for a pledge, on running relays. The fix was kept, since a false value is worse than a missing row.
 
 Counting copies that are marked as pledged passed a unit test, but the tester's case still failed, so that was undone. The store does not keep that mark.
+
+**Since.** No row is guessed from the chain any more, which ends this and its costs: see [sales.md](../sales.md).

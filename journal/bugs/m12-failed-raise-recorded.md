@@ -10,3 +10,6 @@ The simulator found this, with seed 1000077001358.
 
 Seed 253100000126 showed it again at ddf21583, in a row that was made four slots late. The entry relay had forgotten the withdrawal as the slot left its window.
 It now keeps that as long as what it served. `TestARelayGivesItsHistoryOnlyWithWhatItServed` failed before.
+
+**Last fix.** Three more seeds recorded a failed bid: 1500041000565, 1500042003181 and 1750042002150. They were not traced one by one, since the guess among staged copies was deleted ([sales.md](../sales.md)).
+A row now gives a staged copy's value only if the signed block states it, or a voter knew the bid to be valid or pledged. Relays no longer remember withdrawals, and the cost above is gone.

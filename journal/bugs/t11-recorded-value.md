@@ -1,4 +1,4 @@
-# T11: a delivered row's value was below or above the signed one (partly fixed)
+# T11: a delivered row's value was below or above the signed one
 
 **Found by** reading the code, and then shown by the tester of the core (a model), on running relays of 5c96102.
 
@@ -129,5 +129,7 @@ A builder that bids each block once meets this only after faults that leave no q
 So a value is now left out only if another is known and may have been served. That has a mark of its own, which needs level 7, and the mark for a sure estimate is gone. Every other row, old ones too, is listed as before.
 The simulator demands a value for every block that was bid once.
 
-**Still open.** At level 6 the row has the guess. So has one whose recorder cannot learn of the signed bid, because its holders are all wiped or out of reach. `TestNoOtherValueIsStatedThoughTheSignedBidIsLost` shows that.
+**What that left.** At level 6 the row had the guess. So had one whose recorder cannot learn of the signed bid, because its holders are all wiped or out of reach. `TestNoOtherValueIsStatedThoughTheSignedBidIsLost` shows that.
 Such a recorder sees just what it would of a block that was bid once, so the only cure is the one that was undone.
+
+**Last fix.** That cure is back, for disks that were wiped and not for relays that only restarted: see [sales.md](../sales.md). The test above is now a plain one, and seed 255 passes.

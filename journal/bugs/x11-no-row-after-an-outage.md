@@ -25,3 +25,6 @@ To hold each vote until its sale is synced was not built. Disks that stall after
 
 **A changed test.** The new looks shift the random run of `TestStateStaysFlatOverManySlots`. Its last block then had only staged copies, and the 10 s search for its bid was still under way at the measurement: 1,540 elements against 1,293, and 1,342 and 1,339 later on.
 The test now waits up to ten more slots for such tasks to end. Its seed and bound are unchanged.
+
+**Last fix.** A payload now waits up to 600 ms for a quorum to sync its sale, and the look at the chain is gone ([sales.md](../sales.md)). The sale lists the bids known to be valid or pledged, so a staged copy gets its row too.
+No row is another relay's sale. What is left is a trade-off: if no voter's disk syncs in that time, and all lose power before one does, the block has no row.

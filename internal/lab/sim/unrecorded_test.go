@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -113,6 +114,21 @@ func TestStalledDisksDoNotMakeADeliveryLate(t *testing.T) {
 		s.slowSales(everyone, time.Hour)
 		s.awaitDelivery(s.deliver(s.blockToSend(), s.follower(euWest), true))
 	})
+}
+
+// Nothing can then remember the sale. The only cure is to withhold the payload.
+func TestABlockIsRecordedThoughNoDiskSyncsBeforeAllLosePower(t *testing.T) {
+	var breach error
+	tell(t, func(s story) {
+		s.slowSales(everyone, time.Hour)
+		signed := s.blockToSend()
+		s.publishAndDie(signed)
+		stopping(powerLoss).strike(s.world, (*relay).up, ms)
+		if s.runFor(6 * s.slotDuration); !signed.hasRow {
+			breach = errors.New("the block is public, and has no delivered row")
+		}
+	})
+	knownbug.Expect(t, "X11", breach)
 }
 
 // The block is on the chain through another relay, so only a guess from the chain could list it.
