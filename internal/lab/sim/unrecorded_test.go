@@ -169,6 +169,17 @@ func TestABlockIsRecordedThoughTheNodesLagAfterAPowerLoss(t *testing.T) {
 	})
 }
 
+// Either header gives the same signed block. The only cure is to refuse a block's second value.
+func TestARowHasAValueThoughItsBlockWasServedAtTwo(t *testing.T) {
+	var breach error
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		if s.recordsInTheEnd(s.lowerOneBlock(true)); !s.statesAValue() {
+			breach = errors.New("the row has only a likely value")
+		}
+	})
+	knownbug.Expect(t, "T11", breach)
+}
+
 // The relays that are left see just what they would of a block that was bid once.
 func TestNoValueIsStatedIfTheSignedBidsHoldersAreWiped(t *testing.T) {
 	tell(t, func(s story) {
