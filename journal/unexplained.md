@@ -27,7 +27,3 @@ Two fresh seeds of c3ed6385, 1000041003268 and 1125041000040, fail `available` f
 ## Small faults that a tester found with the manual alone
 
 - A roster whose accented name was decomposed by hand has another fingerprint, since stored fingerprints must not change. `roster assemble` writes the composed form, and `roster validate` points out the other.
-
-## Seeds that break a record
-
-
