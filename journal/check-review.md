@@ -732,3 +732,13 @@ These await a second reader. [sales.md](sales.md) has the design.
 | `absent_test.go`, `forgotten_test.go`, `TestNoValueIsSureIfEveryRelayMayHaveLostAnother`, `TestTheRelayThatServedABetterBidRaisesAnEstimate` | Deleted with their mechanisms. The third is covered by the stricter T11 test |
 | The ledger's tests of old marks | They store those marks directly, and assert the same |
 | Mutants | "The record is the bid that was served" and "a relay that has gone silent serves while it is fresh" went with their rules. Five are new, and seven were moved |
+
+## Signed terms
+
+| Test | Change |
+|---|---|
+| `TestAChangeThatFailedUndoesNoLaterOne` | A token may be refused with `signed_terms` after a signature that failed. A new row has it follow a failed withdrawal, where it must succeed and stand |
+| `TestTermsDatedADayAheadGiveWayToANewSignatureButToNoReplay` | The validator withdraws its terms before the token is used. Replays of both signatures must be stale |
+| `TestASlotKeepsItsTermsAndItsListAtARelayThatHeardOnlyOfLaterOnes` | A signed filter must avoid both lists, and not only the second |
+| `terms_kept` and the audit's `P8-terms` | For signed terms, a list that stood as they were sent must bind too. Terms by token are judged as before |
+| `TestTermsAreKeptAmidFaults` | Each slot also has a withdrawal or a replay, so its seeds play other scripts. It checks that no token changes signed terms, and that a signed filter has exactly its two lists. All 14 mutants are caught, two by a story |

@@ -14,4 +14,4 @@ Under 40% loss, links also show as cut now and then, since messages do take deto
 
 **Outcomes.** A relay judged past slots by its own records, which lack a block that was sent to others, and whatever came while it was down. While a page is open, it now asks all relays once a slot.
 
-**A devnet that outlived SIGTERM** did not recur in two starved runs of `replacing`, which both ended within 2 s. By reading, neither the judging of a history nor a load's backlog of digests heeded the signal. The command now leaves both behind.
+**A devnet that outlived SIGTERM** did not recur in two starved runs of `replacing`, which both ended within 2 s. By reading, neither the judging of a history nor a load's backlog of digests heeded the signal. The command now leaves both behind. With a long history, `tollgate check` of v0.6.1 outlived the signal by 12 s, and now ends in 10 ms.
