@@ -128,6 +128,17 @@ func TestOnlyAnApprovedRosterDecidesMoney(t *testing.T) {
 	n.requireWalletChangesAtOnce(t, sh)
 }
 
+func TestASaleFromTheStakeIsInEveryRelaysTakings(t *testing.T) {
+	n := startStaked(t)
+	slot := n.nextAuction()
+	n.payWallet(t, usEast, slot.Final(), 700*gwei).require(t, http.StatusOK)
+	sleepUntil(slot.Start)
+	n.Plan.Gossip(n.payloadBid(t, euWest, slot.Final().Attributes).SignBlock(n.eth, slot.Final().Attributes))
+	for relay := range n.Relays() {
+		n.awaitStatus(t, relay, func(s status.Status) bool { return s.Stake.Takings == 700 && s.Stake.Stray == 0 })
+	}
+}
+
 func TestAnEarlierReleasesFilesBackNoStakeUntilTheyMatch(t *testing.T) {
 	n, sh := layOutStaked(t, 0)
 	n.editAtTokyo(sh, func(b *config.OnChainBuilder) { b.Wallet = &otherWallet })

@@ -43,6 +43,10 @@ With one of five relays down, the first staked bid was taken 35 s after the chan
 
 The chain shows a bid's value, and not whom its payload paid. Reading envelopes back would need nodes that keep payloads, a check that accepts every way of paying, and every past wallet.
 Relays now sell from the stake only what pays the slot's agreed wallet, so a delivered row is the evidence. A relay that lacks the row asks a quorum in the background, and the book waits for the answer.
+
+**A wrong guess** was that the block's hash would always find its row. In a run of `faults` with a stake, every relay reported its own sales as strayed, since the scripted chain shows a sold block under a hash that builders have signed ahead on.
+A row of the same slot and value therefore counts too. On a real chain that misjudges a block only if somebody else sold it with the key, and the relays published a rival for that slot at the same gwei.
+
 A block that v0.6.1 sold for a wrong wallet has a row, so it stays counted. Nothing stored says which wallet was right at the time.
 
 ## Every local setting

@@ -18,8 +18,8 @@ const (
 
 // Sales is the record of the blocks that the relays have sold. Those from the stake paid the wallet that was agreed for their slots.
 type Sales interface {
-	HasSold(slot auction.Slot, blockHash auction.Hash) bool
-	ConfirmSold(ctx context.Context, slot auction.Slot, blockHash auction.Hash) (bool, error)
+	HasSold(stake.Block) bool
+	ConfirmSold(context.Context, stake.Block) (bool, error)
 }
 
 // verdicts has a quorum's last word on each block for which this relay has no row. It is safe for concurrent use.
@@ -35,7 +35,7 @@ type verdict struct {
 
 // on never waits, since bids wait for the audit. It asks again at each audit, in case the row is only late.
 func (v *verdicts) on(b stake.Block, tip auction.Slot, sales Sales) stake.Sale {
-	if sales.HasSold(b.Slot, b.Payload) {
+	if sales.HasSold(b) {
 		return stake.Sold
 	}
 	v.mu.Lock()
@@ -50,7 +50,7 @@ func (v *verdicts) on(b stake.Block, tip auction.Slot, sales Sales) stake.Sale {
 func (v *verdicts) ask(b stake.Block, sales Sales) {
 	ctx, cancel := context.WithTimeout(context.Background(), confirmLimit)
 	defer cancel()
-	sold, err := sales.ConfirmSold(ctx, b.Slot, b.Payload)
+	sold, err := sales.ConfirmSold(ctx, b)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if err == nil && sold {

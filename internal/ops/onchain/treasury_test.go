@@ -53,10 +53,10 @@ func (branch) BuilderAfter(_ context.Context, _ beacon.BidBlock, key auction.Pub
 // sales has the slots for which this relay has a row, and those for which only a quorum has.
 type sales struct{ here, elsewhere []auction.Slot }
 
-func (s *sales) HasSold(slot auction.Slot, _ auction.Hash) bool { return slices.Contains(s.here, slot) }
+func (s *sales) HasSold(b stake.Block) bool { return slices.Contains(s.here, b.Slot) }
 
-func (s *sales) ConfirmSold(_ context.Context, slot auction.Slot, _ auction.Hash) (bool, error) {
-	return slices.Contains(s.elsewhere, slot), nil
+func (s *sales) ConfirmSold(_ context.Context, b stake.Block) (bool, error) {
+	return slices.Contains(s.elsewhere, b.Slot), nil
 }
 
 type relay struct {
