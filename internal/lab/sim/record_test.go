@@ -38,8 +38,9 @@ func (s story) recordsInTheEnd(b *bid) {
 }
 
 func (s story) recordedOnly(b *bid) {
-	s.t.Helper()
-	require.True(s.t, slices.Equal([]*bid{b}, slices.Compact(slices.Clone(s.ledger.recorded))), "recorded %v", s.ledger.recorded)
+	if !slices.Equal([]*bid{b}, slices.Compact(slices.Clone(s.ledger.recorded))) {
+		s.violate(Recorded, "the proposer signed %v, and the rows name %v", b, s.ledger.recorded)
+	}
 }
 
 func TestTheRecordIsNotAValueBidAfterARelayDied(t *testing.T) {
