@@ -84,11 +84,12 @@ func startOnReleased(t *testing.T, release, folder string) *network {
 	require.NoError(t, err)
 	genesis := genesisOf(t, s.Chain, filepath.Join(left, members.Relays[0].Name, folder, "bids"), members.FoundBy.Add(-24*time.Hour))
 
-	passed := time.Since(genesis) / s.Chain.SlotLength.Duration
+	age := time.Since(genesis).Truncate(s.Chain.SlotLength.Duration)
+	passed := age / s.Chain.SlotLength.Duration
 	require.Greater(t, int(passed), releasedSlots, "this machine's clock is before the recording")
 	d, err := devnet.New(t.Context(), devnet.Options{
 		Scenario: s, Seed: 1, Binary: cmp.Or(*answersOf, checked), Dir: t.TempDir(), Recorder: history.InMemory(), Out: t.Output(),
-		BeginsIn: auction.Slot(passed), BeginsAt: genesis.Add(passed * s.Chain.SlotLength.Duration), Genesis: genesis, Unready: true, //nolint:gosec // it is positive
+		BeginsIn: auction.Slot(passed), BeginsAt: genesis.Add(age), Genesis: genesis, Unready: true, //nolint:gosec // it is positive
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -123,8 +124,8 @@ func startOnReleased(t *testing.T, release, folder string) *network {
 
 // genesisOf finds the time that a store's chain is named for, which is soon after its roster was written.
 func genesisOf(t *testing.T, script chain.Script, bids string, written time.Time) time.Time {
-	for after := range time.Duration(60) {
-		plan, err := chain.NewPlan(script, 1, written.Add(after*time.Second))
+	for at := written; at.Sub(written) < time.Minute; at = at.Add(time.Second) {
+		plan, err := chain.NewPlan(script, 1, at)
 		require.NoError(t, err)
 		if store.CheckChain(bids, plan.Network().ID()) == nil {
 			return plan.Network().GenesisTime

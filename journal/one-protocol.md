@@ -39,6 +39,7 @@ Nothing is closed. The new relays deliver what the old ones served.
 | The same seeds, once a relay that shows an earlier release is not awaited, and the command compares the old relays' files | 8 of 8 sold, and no violation, from v0.6.0 and from v0.6.1 at level 7 |
 | Ten relays of v0.6.1 at level 6, all in one slot, in Fulu with replaceable bids | 5 of 5 sold, and no violation |
 | A header served 9 s early by an old relay, in Fulu and with stake in Gloas | The new quorum delivers it, from v0.6.0 and from v0.6.1 at both levels |
+| The same with a build that ignores the checkpoint | Not delivered, in either fork |
 | The new release started by mistake beside a running old relay | It opened the live store and marked it as format 5, so the old relay could not restart. See below |
 
 **The lost lock.** A relay syncs a new or copied folder as it starts. That opened and closed the index's `LOCK`, and POSIX then drops the process's lock. So for that whole run a second relay could open the live store, in v0.6.1 too.
