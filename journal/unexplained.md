@@ -24,6 +24,9 @@ Of 37,000 fresh seeds, 25,500 ran at 9bd3c775 and 11,500 at 8ec93e80. Three fail
 
 Two fresh seeds of c3ed6385, 1000041003268 and 1125041000040, fail `available` for [C6](bugs/c6-overruled-attributes.md). That is explained, and the check was left as it is.
 
+Of 6,000 fresh seeds up to 0fd22c13, 4,500 had replaceable bids and 2,000 of those collateral too. None of those failed. Two of the other 1,500 fail `available` at 0fd22c13, and were not traced.
+In 1000054001373 a bid on wrong attributes got 503 and the parent was then refused, which looks like C6. In 1000054000903 no node was known to build on a parent.
+
 ## Small faults that a tester found with the manual alone
 
 - A roster whose accented name was decomposed by hand has another fingerprint, since stored fingerprints must not change. `roster assemble` writes the composed form, and `roster validate` points out the other.

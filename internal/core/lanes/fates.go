@@ -30,11 +30,7 @@ func (k *Keeper) fatesOn(p *window.Parent) []auction.Fate {
 		for _, r := range a.Records {
 			// A pledge comes again if it passes. A firm bid matters only if it may have been sent with a sequence too.
 			if bid := r.Bid; !bid.Pledged && (bid.Sequence != 0 || p.Lanes.Of(bid.Rank.Builder).Top() != nil) {
-				fate := auction.Fate{ID: bid.ID, Sequence: bid.Sequence, ReplacedAt: p.ReplacedAt(bid)}
-				if known, twice := fates[bid.ID]; twice {
-					fate = fate.Merge(known)
-				}
-				fates[bid.ID] = fate
+				fates[bid.ID] = fates[bid.ID].Merge(auction.Fate{ID: bid.ID, Sequence: bid.Sequence, ReplacedAt: p.ReplacedAt(bid)})
 			}
 		}
 	}

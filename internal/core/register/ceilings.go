@@ -3,7 +3,6 @@ package register
 import (
 	"bytes"
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -105,7 +104,9 @@ func (cs Ceilings) MissingFrom(names []CeilingName) (missing []Step) {
 // AddTo mixes their names into a digest, in any order.
 func (cs Ceilings) AddTo(digest auction.Hash) auction.Hash {
 	for _, c := range cs {
-		subtle.XORBytes(digest[:], digest[:], c.name[:])
+		for i, b := range c.name {
+			digest[i] ^= b
+		}
 	}
 	return digest
 }

@@ -21,7 +21,7 @@ type Parent struct {
 	FatesTold bool
 
 	// past has each builder's steps for the whole slot, where the lanes keep only the latest.
-	past map[auction.PublicKey]*register.Register
+	past     map[auction.PublicKey]*register.Register
 	digested register.Lanes
 	digest   auction.Hash
 }
