@@ -18,6 +18,9 @@ type damage struct {
 	// The slots from first to last have lost bids since they were last taken, if found is set.
 	first, last auction.Slot
 	found       bool
+	// times counts this run's finds, and newest is the last slot of any.
+	times  uint64
+	newest auction.Slot
 }
 
 // Damaged receives a value after bids have been dropped as corrupt, or found unreadable.
@@ -33,6 +36,14 @@ func (s *Store) TakeDamage() (first, last auction.Slot, found bool) {
 	return d.first, d.last, found
 }
 
+// Losses returns how often damage has been found since Open, and the last slot that any of it may concern.
+func (s *Store) Losses() (times uint64, newest auction.Slot) {
+	d := &s.damage
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.times, d.newest
+}
+
 func (s *Store) noteDamage(first, last auction.Slot) {
 	d := &s.damage
 	d.mu.Lock()
@@ -41,6 +52,7 @@ func (s *Store) noteDamage(first, last auction.Slot) {
 		first, last = min(first, d.first), max(last, d.last)
 	}
 	d.first, d.last, d.found = first, last, true
+	d.times, d.newest = d.times+1, max(d.newest, last)
 	s.damaged.Raise()
 }
 

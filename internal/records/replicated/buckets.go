@@ -29,6 +29,9 @@ func (t *Table) fetchBuckets(ctx context.Context, peer roster.RelayID, life uint
 	if err != nil || len(reply) == 0 {
 		return nil, cmp.Or(err, errMalformed)
 	}
+	if t.config.Bulky {
+		return nil, t.fetchRecords(ctx, peer, life, reply[:len(reply)-1])
+	}
 	return reply[len(reply)-1], t.Absorb(reply[:len(reply)-1])
 }
 
@@ -36,16 +39,19 @@ func (t *Table) fetchBuckets(ctx context.Context, peer roster.RelayID, life uint
 func (t *Table) syncedIn(b bucket) (digests []byte) {
 	t.writing.Lock()
 	defer t.writing.Unlock()
-	err := digestsIn(t.db.Write, b, func(digest uint64, _ []byte) { digests = binary.BigEndian.AppendUint64(digests, digest) })
+	err := t.digestsIn(t.db.Write, b, func(digest uint64, _ []byte) { digests = binary.BigEndian.AppendUint64(digests, digest) })
 	if err != nil {
 		return nil
 	}
 	return digests
 }
 
-// digestsIn visits a bucket's records, each of which is valid only during its visit.
-func digestsIn(access func(func(*pebble.DB) error) error, b bucket, visit func(digest uint64, record []byte)) error {
+// digestsIn visits a bucket's records, or a bulky table's keys. Each is valid only during its visit.
+func (t *Table) digestsIn(access func(func(*pebble.DB) error) error, b bucket, visit func(digest uint64, record []byte)) error {
 	return access(func(db *pebble.DB) error {
+		if t.config.Bulky {
+			return scanDigests(db, b, visit)
+		}
 		return kv.Scan(db, b.key(recordPrefix), (b + 1).key(recordPrefix), kv.Ascending, func(_, record []byte) error {
 			visit(digestOf(record), record)
 			return nil
@@ -65,7 +71,7 @@ func setOf(digests []byte) map[uint64]bool {
 func (t *Table) recordsOf(digests []byte, in []bucket) (records [][]byte) {
 	wanted := setOf(digests)
 	for _, b := range in {
-		_ = digestsIn(t.db.Read, b, func(digest uint64, record []byte) { // the next pull tries again
+		_ = t.digestsIn(t.db.Read, b, func(digest uint64, record []byte) { // the next pull tries again
 			if wanted[digest] {
 				records = append(records, slices.Clone(record))
 			}
@@ -89,7 +95,7 @@ func (t *Table) readBuckets(_ context.Context, request [][]byte) (records [][]by
 			return nil, errMalformed
 		}
 		theirs := setOf(item[bucketSize:])
-		err := digestsIn(t.db.Read, bucketOf(item[:bucketSize]), func(digest uint64, record []byte) {
+		err := t.digestsIn(t.db.Read, bucketOf(item[:bucketSize]), func(digest uint64, record []byte) {
 			if !theirs[digest] {
 				records = append(records, slices.Clone(record))
 			}

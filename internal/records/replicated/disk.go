@@ -21,9 +21,11 @@ import (
 //	"PARTIAL"           while the copy is not whole: the roster that it joins, or zero or nothing
 //	"CARRIES"           the Serial of the last roster under which it was settled
 //	"tally"             package kv's count of the writes
+//	'd' bucket key      the digest of a bulky table's record
 //	'r' bucket key      the key's record
 //	's' bucket          the bucket's summary
 const (
+	digestPrefix  = 'd'
 	recordPrefix  = 'r'
 	summaryPrefix = 's'
 )
@@ -290,10 +292,13 @@ func (t *Table) write(changes map[string]change) error {
 			}
 			if touched[b].replace(c.before, c.after); c.after == nil {
 				err = errors.Join(err, batch.Delete(recordKey([]byte(key)), nil))
-				continue
+			} else {
+				err = errors.Join(err, batch.Set(recordKey([]byte(key)), c.after, nil))
 			}
-			err = errors.Join(err, batch.Set(recordKey([]byte(key)), c.after, nil))
-			if t.config.Index != nil {
+			if t.config.Bulky {
+				err = errors.Join(err, noteDigest(batch, []byte(key), c.after))
+			}
+			if t.config.Index != nil && (c.after != nil || t.config.Bulky) {
 				err = errors.Join(err, t.config.Index(batch, c.before, c.after))
 			}
 		}

@@ -106,7 +106,7 @@ func (g *Group) Gone() []roster.RelayID { return g.facts().Gone }
 // Pending counts the tables that have not been compared with enough voters since
 // the relay started, a table was damaged or the voters changed.
 func (g *Group) Pending() int {
-	return len(slices.DeleteFunc(g.all(), func(t *Table) bool { return t.isSettled() }))
+	return len(slices.DeleteFunc(g.all(), func(t *Table) bool { return t.IsSettled() }))
 }
 
 // Filling reports whether any table is not whole.

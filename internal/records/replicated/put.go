@@ -53,6 +53,9 @@ func (t *Table) replicate(records [][]byte) (differing [][]byte, err error) {
 	if records = slices.DeleteFunc(records, t.IsDurable); len(records) == 0 {
 		return nil, nil
 	}
+	if t.keepsNone(t.View()) {
+		return t.writeMostRegions(methodCoordinate, records)
+	}
 	var here [][]byte
 	held := make(chan error)
 	go func() {
@@ -110,7 +113,7 @@ func (t *Table) coordinate(records [][]byte) ([][]byte, error) {
 // hold syncs records and has the new ones passed on to this voter's followers.
 func (t *Table) hold(_ context.Context, records [][]byte) ([][]byte, error) {
 	changed, differing, err := t.merge(records)
-	if len(changed) > 0 && len(t.followers()) > 0 {
+	if len(changed) > 0 && !t.config.Bulky && len(t.followers()) > 0 {
 		t.pushing.add(changed)
 	}
 	return differing, err

@@ -33,10 +33,16 @@ func (t *Table) opened(db *pebble.DB) error {
 	}
 	found := standing.Lasting{Whole: mark == nil, Joins: roster.Fingerprint(numberIn(mark)), Carries: numberIn(carried)}
 	t.marked.Store(&found)
+	if like := t.config.Like; like != nil {
+		found, t.config.Like = like.lasting(), nil // for this opening only: a later one follows damage
+	}
 	if t.tell(func(c *standing.Copy) { c.Load(found) }); !t.isWhole() {
-		if err := t.markLoss(db); err != nil {
-			return err
-		}
+		err = t.markLoss(db)
+	} else if mark != nil {
+		err = t.mark(db)
+	}
+	if err != nil {
+		return err
 	}
 	return t.summaries.load(db)
 }
@@ -97,7 +103,7 @@ func (t *Table) awaitChange(ctx context.Context, limit time.Duration) bool {
 // Refill takes in the voters' copies until this voter's is settled, or ctx ends. Run calls it.
 func (t *Table) Refill(ctx context.Context) {
 	t.tell((*standing.Copy).Review)
-	round := t.round()
+	round := t.Round()
 	voters := ask(t, (*standing.Copy).Wanted)
 	if len(voters) > 0 {
 		pulling, stop := context.WithCancel(ctx)
@@ -111,9 +117,9 @@ func (t *Table) Refill(ctx context.Context) {
 				}
 			})
 		}
-		for now := round; now == round && !t.isSettled() && t.awaitChange(ctx, refillRetry); {
+		for now := round; now == round && !t.IsSettled() && t.awaitChange(ctx, refillRetry); {
 			t.keepMarked()
-			now = t.round()
+			now = t.Round()
 		}
 		stop()
 		pulls.Wait()

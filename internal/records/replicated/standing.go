@@ -43,10 +43,14 @@ func (t *Table) wakeIfChanged() {
 	}
 }
 
-func (t *Table) round() int                { return ask(t, (*standing.Copy).Round) }
 func (t *Table) lasting() standing.Lasting { return ask(t, (*standing.Copy).Lasting) }
-func (t *Table) isSettled() bool           { return ask(t, (*standing.Copy).IsSettled) }
 func (t *Table) isWhole() bool             { return t.lasting().Whole }
+
+// Round changes whenever the copy may have lost something, or must be compared anew.
+func (t *Table) Round() int { return ask(t, (*standing.Copy).Round) }
+
+// IsSettled reports whether the copy has been compared with enough others since it was opened, was damaged or the voters changed.
+func (t *Table) IsSettled() bool { return ask(t, (*standing.Copy).IsSettled) }
 
 // IsSure reports whether this relay's roster can be relied on to be the newest that it has taken part in.
 func (t *Table) IsSure() bool { return ask(t, (*standing.Copy).IsSure) }
@@ -81,12 +85,12 @@ func (t *Table) Counts() error {
 
 // Vouch runs a read of this copy that is to count toward a quorum's answer.
 func (t *Table) Vouch(read func() error) error {
-	round := t.round()
+	round := t.Round()
 	if err := t.Counts(); err != nil {
 		return err
 	}
 	err := read()
-	if err == nil && t.round() != round {
+	if err == nil && t.Round() != round {
 		return errPartial // the database may have been replaced under it
 	}
 	return err

@@ -52,13 +52,15 @@ func (t *Table) Run(ctx context.Context) {
 // keepPulling pulls from one peer in each period, however many there are.
 func (t *Table) keepPulling(ctx context.Context, period time.Duration, candidates func() []roster.RelayID) {
 	for ctx.Err() == nil {
-		if peers := candidates(); len(peers) > 0 {
+		if peers := candidates(); len(peers) > 0 && (!t.keepsNone(t.View()) || !t.isAtRest()) {
 			peer := peers[rand.IntN(len(peers))]
 			if err := t.Pull(ctx, peer); err != nil {
 				t.config.Logger.Debug("cannot compare copies", "table", t.config.Name, "peer", peer, "error", err)
 			}
 		}
-		wait.For(ctx, period)
+		for i := 1; wait.For(ctx, period) && t.config.Bulky && t.isAtRest() && i < bulkyPeriods; i++ {
+			continue
+		}
 	}
 }
 
@@ -92,7 +94,7 @@ func (t *Table) Pull(ctx context.Context, peer roster.RelayID) error {
 }
 
 func (t *Table) pull(ctx context.Context, peer roster.RelayID) (condition, error) {
-	round, view, question := t.round(), t.View(), ask(t, (*standing.Copy).Ask)
+	round, view, question := t.Round(), t.View(), ask(t, (*standing.Copy).Ask)
 	reply, err := t.call(ctx, view, peer, methodDigests, [][]byte{t.summaries.total().digest(), codec.Marshal(&question)})
 	if err != nil {
 		return condition{}, err
@@ -102,9 +104,9 @@ func (t *Table) pull(ctx context.Context, peer roster.RelayID) (condition, error
 		return condition{}, errMalformed
 	}
 	votes := view.Roster.Votes(t.config.Self)
-	if digests := reply[1:]; len(digests) > 0 {
+	if digests := reply[1:]; len(digests) > 0 && !t.keepsNone(view) {
 		// Nobody pulls from a follower, so it hands on what a voter lacks.
-		lacked, err := t.fetch(ctx, peer, theirs.Life, digests, !votes && theirs.Whole && !view.Proposed)
+		lacked, err := t.fetch(ctx, peer, theirs.Life, digests, !votes && theirs.Whole && !view.Proposed && !t.config.Bulky)
 		if err != nil {
 			return theirs, err
 		}

@@ -60,6 +60,12 @@ type Config struct {
 	Offered func(record []byte)
 	// Needless, if set, reports whether another record stands for this one. It is then not stored, and Prune deletes it.
 	Needless func(record []byte) bool
+	// Bulky is for a table of large records, which only voters keep. Index is then told of deletions too, with a nil after.
+	Bulky bool
+	// AwaitLull, if set, comes before each fetch of a bulky table's records.
+	AwaitLull func(context.Context)
+	// Like, if set, says that this folder has never had the table. Its copy has forgotten nothing then, unless that other one has.
+	Like *Table
 	// Writable stops all writes while it returns false.
 	Writable func() bool
 	Options  *pebble.Options
@@ -136,7 +142,7 @@ func Open(config Config) (t *Table, err error) {
 	}
 	t.handlers = map[string]handler{
 		methodCoordinate: t.coordinating.do, methodHold: t.hold, methodCanvass: t.canvassing.do, methodVote: t.vote,
-		methodDigests: t.compareDigests, methodBuckets: t.serveBuckets,
+		methodDigests: t.compareDigests, methodBuckets: t.serveBuckets, methodRecords: t.serveRecords,
 		methodLookup: t.lookUp, methodGather: t.gather, methodQuorum: t.lookUpForFollower,
 	}
 	for method := range t.handlers {
@@ -146,6 +152,7 @@ func Open(config Config) (t *Table, err error) {
 		config.Peers.SetUrgency(rpc.Method(t.procedure(method)), transport.Normal) // bids go first
 	}
 	config.Peers.SetUrgency(rpc.Method(t.procedure(methodBuckets)), transport.Background)
+	config.Peers.SetUrgency(rpc.Method(t.procedure(methodRecords)), transport.Background)
 	return t, nil
 }
 
