@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/tollgate-relay/tollgate/internal/base/pace"
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/core/timetable"
 	"github.com/tollgate-relay/tollgate/internal/ops/backup"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
@@ -33,7 +35,10 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	}
 	job := backup.Job{
 		DataDir: settings.DataDir, To: c.To, Since: c.Since, Pace: pace.New(int64(c.Speed)*1e6, nil),
-		Snapshot: func() error { return status.Change(ctx, c.Config, "/snapshot", struct{}{}, &struct{}{}) },
+		Snapshot: func() error {
+			wait.For(ctx, timetable.Settling) // so that each slot which had closed gets its record
+			return status.Change(ctx, c.Config, "/snapshot", struct{}{}, &struct{}{})
+		},
 	}
 	if err := job.Run(ctx); err != nil {
 		return err

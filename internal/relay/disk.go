@@ -36,6 +36,9 @@ func (r *Relay) persist(job replication.Persist) {
 		stop()
 		r.metrics.DiskWrite.Observe(start, &err)
 	}
+	if err == nil && r.ledger.IsSettled(job.Bid.Key.Slot) {
+		err = errSettled
+	}
 	r.logStep("persisted", job.Bid.Rank.BlockHash)
 	r.driver.step(node.Persisted{Persist: job, Synced: err == nil})
 	if err != nil {
@@ -94,9 +97,7 @@ func (r *Relay) applyRetention(ctx context.Context) {
 		backup.Tidy(r.setup.Relay.DataDir)
 		now := r.now()
 		before := r.timetable.KeepFrom(reach.Follow(r.auctions.Newest(), now.Wall, now.Mono))
-		if r.ledger.HoldsRetention() {
-			continue
-		} else if err := r.repairer.Expire(before); err != nil {
+		if err := r.repairer.Expire(r.ledger.Expirable(before)); err != nil {
 			r.log.Warn("could not delete old bids", "error", err)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -14,11 +15,13 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload"
 	"github.com/tollgate-relay/tollgate/internal/payload/archive"
 	"github.com/tollgate-relay/tollgate/internal/payload/repairer"
-	"github.com/tollgate-relay/tollgate/internal/payload/store"
 )
 
 // archivePercent is the share of the link that uploads to the archive may take, between bursts of bids.
 const archivePercent = 50
+
+// recordPatience is how long a backup waits for the last slots' records.
+const recordPatience = 2500 * time.Millisecond
 
 // archived is the relay's archive. Its filler and reader are nil if it has none.
 type archived struct {
@@ -46,11 +49,17 @@ func (r *Relay) linkBits() int64 { return int64(r.setup.Relay.BulkMbit) * 1_000_
 
 // expiredBelow returns how far retention may have deleted bids. A new disk's own deletions lag behind that.
 func (r *Relay) expiredBelow() auction.Slot {
-	return max(r.store.ExpiredBelow(), auction.Slot(r.store.Bookmark(store.Missed)), auction.Slot(r.store.Bookmark(store.Lapsed)), r.timetable.KeepFrom(r.newestSlot()))
+	return max(r.ledger.DeletedBelow(), r.timetable.KeepFrom(r.newestSlot()))
 }
 
 func (r *Relay) newestSlot() auction.Slot {
 	return max(r.auctions.Newest(), r.network.SlotAt(r.networkTime())+1)
+}
+
+var errSettled = errors.New("its slot was over before it reached the disk, so it counts as no copy")
+
+func (r *Relay) settledBelow() auction.Slot {
+	return r.timetable.SettledBelow(r.now().Wall, r.auctions.Newest())
 }
 
 var _ ingest.Archive = measured{}
@@ -112,6 +121,9 @@ func (r *Relay) archiveStatus() *status.Archive {
 }
 
 // snapshot serves `tollgate backup`.
-func (r *Relay) snapshot(context.Context, struct{}) (struct{}, error) {
+func (r *Relay) snapshot(ctx context.Context, _ struct{}) (struct{}, error) {
+	ctx, cancel := context.WithTimeout(ctx, recordPatience)
+	defer cancel()
+	r.ledger.AwaitRecords(ctx)
 	return struct{}{}, backup.Snapshot(r.setup.Relay.DataDir, r.store.Snapshot, r.tables.Snapshot)
 }

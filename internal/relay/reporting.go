@@ -45,7 +45,7 @@ func (r *Relay) openReporting(foundWholeFrom auction.Slot) (err error) {
 	self := r.setup.Self.ID
 	r.ledger, err = ledger.Open(ledger.Config{
 		Dir: filepath.Join(r.setup.Relay.DataDir, "ledger"), Self: r.setup.Self.ID, Roster: r.home().Members(),
-		Peers: r.calls, Group: &r.tables, Store: r.store, Closed: r.lastClosedSlot, FoundWholeFrom: foundWholeFrom,
+		Peers: r.calls, Group: &r.tables, Store: r.store, Closed: r.lastClosedSlot, SettledBelow: r.settledBelow, FoundWholeFrom: foundWholeFrom,
 		Repaired: func() bool { return r.repairer.Progress().Whole }, AwaitLull: r.awaitLull, Logger: r.log,
 		TraceSlots: r.timetable.SlotsBeyond(r.setup.Relay.TraceRetention.Duration), KeepFrom: r.timetable.KeepFrom,
 		Refilling: func() bool { return r.store.WholeFrom() == repair.Refilling || r.store.Unchecked() },

@@ -11,6 +11,9 @@ import (
 // liveSlots are the newest slots, whose blocks may yet be delivered. Retention counts from before them.
 const liveSlots = 3
 
+// Settling is how long after a slot has closed its last bids may take to reach the disks.
+const Settling = 4 * time.Second
+
 // Timetable is one chain's. A Retention of zero keeps every bid.
 type Timetable struct{ SlotDuration, Retention time.Duration }
 
@@ -21,6 +24,12 @@ func (t Timetable) slotAt(now time.Duration) auction.Slot {
 // LastClosed returns the last slot for which no more bids or blocks are taken, in any fork.
 func (t Timetable) LastClosed(now time.Duration) auction.Slot {
 	return t.slotAt(now - t.SlotDuration/3)
+}
+
+// SettledBelow returns the slot before which no bid is acknowledged any more, so that those slots can be recorded.
+// Newest is the last that has gone on sale, so that a clock far ahead cannot end an auction.
+func (t Timetable) SettledBelow(now time.Duration, newest auction.Slot) auction.Slot {
+	return min(t.LastClosed(now-Settling)+1, newest)
 }
 
 // KeepFrom returns the first slot that retention keeps. Newest must be one that the

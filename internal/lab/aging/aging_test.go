@@ -74,6 +74,10 @@ func TestAVoterThatWasAwayVouchesForNoSlotThatExpiredJustBeforeAWipe(t *testing.
 		away.stop()
 		w.trade(2)
 		slot := w.sold - 1
+		for wiped.ledger.Expirable(slot+1) <= slot || other.ledger.Expirable(slot+1) <= slot {
+			time.Sleep(time.Millisecond)
+		}
+		require.LessOrEqual(t, max(wiped.store.ExpiredBelow(), other.store.ExpiredBelow()), slot)
 		for _, v := range w.up() { // so that neither can look at what the other has deleted
 			v.hearsOnlyRepair.Store(true)
 			w.links.Ports[v.id].Down.Store(true)

@@ -6,9 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 )
 
 // freeFullDisks shortens retention at three full disks, two of which were refilled after the slot that it returns.
@@ -53,14 +51,9 @@ func TestTracesOutlastTheBidsThatFullDisksGiveUp(t *testing.T) {
 }
 
 func TestTracesOutlastTheBidsThatAreDeletedToLetARelayStart(t *testing.T) {
-	var err error
 	bubble.Run(t, "three voters", func(t *testing.T) {
 		w, slot := freeFullDisks(t, func(v *voter, slot auction.Slot) { require.NoError(t, v.store.Abandon(slot+1)) })
-		q := ledger.All(ledger.Received)
-		q.Oldest, q.Newest = slot, slot
-		if _, err = w.voters[2].ledger.Find(t.Context(), q); err == nil {
-			w.checkList(slot, true)
-		}
+		require.NotEmpty(t, w.acked[slot])
+		w.checkList(slot, true)
 	})
-	knownbug.Expect(t, "A31", err)
 }

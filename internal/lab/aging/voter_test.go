@@ -43,6 +43,7 @@ func (w *world) copyOf(from folder) folder {
 	_, err := vfs.Clone(from.bids, to.bids, storetest.Dir, storetest.Dir)
 	require.NoError(w, err)
 	require.NoError(w, os.CopyFS(to.ledger, os.DirFS(from.ledger)))
+	require.NoError(w, os.CopyFS(to.ledger+"-slots", os.DirFS(from.ledger+"-slots")))
 	return to
 }
 
@@ -111,6 +112,7 @@ func (v *voter) start(intact bool) {
 	bids, err := store.Open(storetest.Dir, store.Options{FS: disk{v.folder.bids, &v.full}})
 	require.NoError(w, err)
 
+	found := bids.WholeFrom()
 	var rows *ledger.Ledger
 	filler := archive.NewFiller(archive.Config{Shelf: &v.shelf, Store: bids, Closed: w.closed, Pace: pace.New(1e10, nil), Logger: quiet})
 	config := repairer.Config{
@@ -126,6 +128,7 @@ func (v *voter) start(intact bool) {
 	}
 	rows, err = ledger.Open(ledger.Config{
 		Dir: v.folder.ledger, Self: v.id, Roster: w.links.Roster, Peers: w.links.Ports[v.id], Group: tables, Store: bids, Closed: w.closed,
+		SettledBelow: w.closed, FoundWholeFrom: found,
 		Repaired: func() bool { return repairs.Progress().Whole }, Refilling: func() bool { return bids.WholeFrom() == repair.Refilling },
 		TraceSlots: w.traceSlots, KeepFrom: times.KeepFrom, AwaitLull: func(context.Context) {}, Logger: quiet,
 	})
@@ -137,9 +140,8 @@ func (v *voter) start(intact bool) {
 	running.Go(func() { rows.Run(ctx) })
 	running.Go(func() {
 		for range wait.Every(ctx, 250*time.Millisecond) {
-			if repairs.Progress(); !rows.HoldsRetention() {
-				assert.NoError(w, repairs.Expire(times.KeepFrom(w.closed()+1)))
-			}
+			repairs.Progress()
+			assert.NoError(w, repairs.Expire(rows.Expirable(times.KeepFrom(w.closed()+1))))
 		}
 	})
 	if w.archives {

@@ -1,101 +1,220 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
-	"sync"
 
-	"github.com/tollgate-relay/tollgate/internal/core/repair"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
 
-// holding is what a voter says of its stored bids, as far as they concern a query.
+var errExpired = auction.Refuse(auction.Expired, "this slot is past the retention period, and its bids can no longer all be listed")
+
+// holding is what a voter says of the rows that it gives for a query.
 type holding struct {
-	// Partial is set if it may lack bids that it should hold under the newest roster, and Lost if it may lack some that it once held.
-	Partial, Lost bool
+	// Closed are the slots that its book speaks for, and Whole those that it has proof of.
+	Closed, Whole spans
+	Marks         marks
+	// Wish is the slot before which its own settings would keep no record.
+	Wish auction.Slot
+
+	// The rest is of its stored bids, which answer for other slots.
+
+	// Before PartialBelow it may lack bids that it should hold under the newest roster, and before LostBelow some that it once held.
+	PartialBelow, LostBelow auction.Slot
+	// Unread had too many bids for one query. Unsure may have had bids that have expired.
+	Unread, Unsure spans
+	// Tenures are what an earlier release knew of expired bids' rows.
+	Tenures []tenure
+	// Forgetful is set if it may have forgotten a later roster.
+	Forgetful bool
+
+	// These concern only the slots before the newest roster's first.
+
+	// Former are the voters of earlier rosters that the bids may have been stored by. Untraced is set if there may be others.
+	Former   []roster.RelayID
+	Untraced bool
 	// Refilled is set if its last refill ended under the newest roster, and so perhaps without the leavers, whom it may not know.
 	Refilled bool
-	// Former are the voters of earlier rosters that the bids may have been stored by.
-	Former []roster.RelayID
-	// Untraced is set if there may be others, or a later roster that this voter has forgotten.
-	Untraced bool
 	// Undrained is set if the last roster had yet to fetch the bids of the one before it.
 	Undrained bool
-	Expiry    expiry
 }
 
-func (l *Ledger) holdingFor(q Query) (h holding) {
-	view := l.delivered.View()
-	if q.Kind != Received {
-		return h
+func (l *Ledger) holdingAsVoter() holding {
+	view := l.book.View()
+	return holding{
+		Former: view.Former, Untraced: view.Untraced, Undrained: view.Undrained,
+		Refilled: l.config.Store.WholeFrom() >= view.From, Forgetful: !l.book.IsSure(),
 	}
-	if q.Oldest < view.From {
-		h.Former, h.Untraced, h.Undrained = view.Former, view.Untraced, view.Undrained
-		h.Refilled = l.config.Store.WholeFrom() >= view.From
-	}
-	h.Untraced = h.Untraced || !l.delivered.IsSure()
-	h.Partial = q.Oldest < max(l.firstSlot, view.From) && (!l.hasAllBids() || l.mayHaveMissed())
-	h.Lost = h.Partial && l.config.Refilling != nil && l.config.Refilling()
-	// A full disk deletes bids before others have enough copies, and their rows go with them.
-	if disk := l.config.Store; disk.WholeFrom() == repair.Refilling && q.Oldest < max(l.firstSlot, disk.VouchesFrom()) {
-		h.Partial, h.Lost = true, true
-	}
-	h.Lost = h.Lost || q.Newest == 0 && l.isJustFilled() && !l.knowsMissed() // for askDeletions
-	return h
 }
 
-// coverage says when a query has met every row. An acknowledged bid's holders are a quorum of
-// the roster that had its slot, so any quorum of that roster has one, unless it has been lost there.
+func (h *holding) isPartial(slot auction.Slot) bool { return slot < max(h.PartialBelow, h.LostBelow) }
+
+// coverage says of which slots some voters' answers have every acknowledged bid. It has no clock, lock or I/O.
 type coverage struct {
-	// previous is set if it has some of the query's slots, and newest unless previous has them all.
-	previous, newest *roster.Roster
-
-	mu    sync.Mutex
+	view  replicated.View
 	heard map[roster.RelayID]holding
 }
 
-func newCoverage(view replicated.View, q Query) *coverage {
-	c := &coverage{newest: view.Roster, heard: map[roster.RelayID]holding{}}
-	if q.Kind == Received && view.Previous != nil && !view.Skipped && q.Oldest < view.From {
-		if c.previous = view.Previous; q.Newest < view.From {
-			c.newest = nil
+// rosterOf returns the one whose voters hold a slot's bids.
+func (c *coverage) rosterOf(slot auction.Slot) *roster.Roster {
+	if c.hasTwoRosters() && slot < c.view.From {
+		return c.view.Previous
+	}
+	return c.view.Roster
+}
+
+// hasTwoRosters is true while the last one has slots to finish. Each then answers for its own, and needs no bid of the other's.
+func (c *coverage) hasTwoRosters() bool { return c.view.Previous != nil && !c.view.Skipped }
+
+func (c *coverage) voters(slots span) []roster.RelayID {
+	first := c.rosterOf(slots.First)
+	last := c.rosterOf(max(slots.End, 1) - 1)
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first.AllVoters(), last.AllVoters()))))
+}
+
+func (c *coverage) answered(voter roster.RelayID) bool { _, heard := c.heard[voter]; return heard }
+
+func (c *coverage) any(says func(holding) bool) bool {
+	for _, h := range c.heard {
+		if says(h) {
+			return true
 		}
 	}
-	return c
+	return false
 }
 
-func (c *coverage) rosters() []*roster.Roster {
-	return slices.DeleteFunc([]*roster.Roster{c.previous, c.newest}, func(r *roster.Roster) bool { return r == nil })
-}
-
-func (c *coverage) voters() (all []roster.RelayID) {
-	for _, members := range c.rosters() {
-		all = append(all, members.AllVoters()...)
+// marks raises the horizon once the voters that would keep a slot's record are no quorum. One voter's settings thus end nothing.
+func (c *coverage) marks() (m marks) {
+	for _, h := range c.heard {
+		m.Deleted, m.Horizon = max(m.Deleted, h.Marks.Deleted), max(m.Horizon, h.Marks.Horizon)
+		if h.Wish > m.Horizon && !c.view.Roster.IsQuorum(func(id roster.RelayID) bool { return c.heard[id].Wish < h.Wish }) {
+			m.Horizon = h.Wish
+		}
 	}
-	return slices.Compact(slices.Sorted(slices.Values(all)))
+	return m
 }
 
-func (c *coverage) note(voter roster.RelayID, h holding) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.heard[voter] = h
+// verdict is nil if the answers have all of a slot's acknowledged bids, errExpired if none ever will, and otherwise errIncomplete.
+func (c *coverage) verdict(slot auction.Slot) error {
+	members := c.rosterOf(slot)
+	switch {
+	case slot < c.marks().Horizon:
+		return errExpired
+	case !members.IsQuorum(c.answered):
+		return errIncomplete
+	case c.any(func(h holding) bool { return h.Whole.has(slot) }):
+		return nil
+	case c.any(func(h holding) bool { return h.Closed.has(slot) }):
+		return errExpired
+	case !c.meetsHolders(slot):
+		return errIncomplete
+	case c.any(func(h holding) bool { return h.Unsure.has(slot) }):
+		return c.despiteDeletions(slot)
+	}
+	return nil
 }
 
-func (c *coverage) enough(answered func(roster.RelayID) bool) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	silent := func(voter roster.RelayID) bool { return !answered(voter) }
-	lost := func(voter roster.RelayID) bool { return c.heard[voter].Lost }
-	// Beside the last roster, the newest need have only its own slots.
-	whole := func(voter roster.RelayID) bool {
-		return answered(voter) && !lost(voter) && (c.previous != nil && !c.heard[voter].Undrained || !c.heard[voter].Partial)
+// meetsHolders reports whether the answers have every bid that any disk still holds. An acknowledged bid's
+// holders are a quorum of the roster that had its slot, so any quorum of that roster has one, unless it has been lost there.
+func (c *coverage) meetsHolders(slot auction.Slot) bool {
+	members := c.rosterOf(slot)
+	silent := func(id roster.RelayID) bool { return !c.answered(id) || c.heard[id].Unread.has(slot) }
+	lost := func(id roster.RelayID) bool { return slot < c.heard[id].LostBelow }
+	whole := func(id roster.RelayID) bool {
+		h := c.heard[id]
+		return !silent(id) && !lost(id) && (c.hasTwoRosters() && (!h.Undrained || slot >= c.view.From) || !h.isPartial(slot))
 	}
 	// The voters that stay in a change have a copy of every bid between them, until one loses its disk.
-	leaverNeeded, wiped := false, func(voter roster.RelayID) bool { return lost(voter) || c.heard[voter].Refilled }
-	for _, h := range c.heard {
-		leaverNeeded = leaverNeeded || h.Untraced || slices.ContainsFunc(h.Former, silent) && slices.ContainsFunc(h.Former, wiped)
-	}
-	return !slices.ContainsFunc(c.rosters(), func(members *roster.Roster) bool {
-		return !members.IsQuorum(whole) && (leaverNeeded || slices.ContainsFunc(members.AllVoters(), silent))
+	wiped := func(id roster.RelayID) bool { return lost(id) || c.heard[id].Refilled }
+	leaverNeeded := c.any(func(h holding) bool {
+		return h.Forgetful || slot < c.view.From && (h.Untraced || slices.ContainsFunc(h.Former, silent) && slices.ContainsFunc(h.Former, wiped))
 	})
+	return members.IsQuorum(whole) || !leaverNeeded && !slices.ContainsFunc(members.AllVoters(), silent)
+}
+
+// despiteDeletions looks for voters that vouch for a slot, and that meet every quorum of their roster.
+func (c *coverage) despiteDeletions(slot auction.Slot) error {
+	members := c.rosterOf(slot)
+	// mayHold is true of a voter that may yet vouch, once it answers or has been repaired.
+	mayHold := func(id roster.RelayID) bool { return members.Votes(id) && !c.heard[id].Unsure.has(slot) }
+	verdict := error(errExpired)
+	for _, among := range c.rostersOfTenures(slot, members) {
+		first, retired := c.claims(slot, among, false), c.claims(slot, among, true)
+		last := func(id roster.RelayID) bool {
+			h, heard := c.heard[id]
+			return retired(id) || heard && among.SameQuorums(members) && mayHold(id) && !h.isPartial(slot) && !h.Unread.has(slot)
+		}
+		// A silent voter may have the folder of one that has had another id.
+		heirSilent := slices.ContainsFunc(members.AllVoters(), func(id roster.RelayID) bool { return !c.answered(id) && !among.Votes(id) })
+		mayYet := func(vouches func(roster.RelayID) bool) bool {
+			return among.KeepsACopy(func(id roster.RelayID) bool {
+				return vouches(id) || members.Votes(id) && !c.answered(id) || among.SameQuorums(members) && mayHold(id) && c.mayMend(id, slot) || !members.Votes(id) && heirSilent
+			})
+		}
+		// Repair moves bids, so original and final holders must never count toward one quorum.
+		if among.KeepsACopy(last) || among.KeepsACopy(first) {
+			return nil
+		} else if mayYet(last) || mayYet(first) {
+			verdict = errIncomplete
+		}
+	}
+	return verdict
+}
+
+func (c *coverage) mayMend(id roster.RelayID, slot auction.Slot) bool {
+	h := c.heard[id]
+	return h.isPartial(slot) || h.Unread.has(slot)
+}
+
+// parts cuts some slots wherever the verdict may change.
+func (c *coverage) parts(slots span) (parts []span) {
+	cuts := []auction.Slot{slots.End, c.view.From, c.marks().Horizon}
+	for _, h := range c.heard {
+		cuts = append(cuts, h.PartialBelow, h.LostBelow)
+		for _, s := range slices.Concat(h.Closed, h.Whole, h.Unread, h.Unsure) {
+			cuts = append(cuts, s.First, s.End)
+		}
+		for _, t := range h.Tenures {
+			cuts = append(cuts, t.First, t.End)
+		}
+	}
+	slices.Sort(cuts)
+	for _, cut := range cuts {
+		if slots.First < cut && cut <= slots.End {
+			parts, slots.First = append(parts, span{slots.First, cut}), cut
+		}
+	}
+	return parts
+}
+
+// concerns returns the slots whose rosters answer a query. Delivered blocks are a table, and so are all the newest roster's.
+func (q Query) concerns() span {
+	if q.Kind != Received || q.slots().isEmpty() {
+		return span{lastSlot - 1, lastSlot}
+	}
+	return q.slots()
+}
+
+func (c *coverage) hasQuorum(slots span) bool {
+	return c.rosterOf(slots.End - 1).IsQuorum(c.answered)
+}
+
+// check refuses an answer that may be short. One that spans slots lists whatever is left of those that have expired.
+func (c *coverage) check(q Query, rows []Row) error {
+	slots := q.concerns()
+	switch {
+	case q.Kind == Received && q.Oldest == q.Newest:
+		return c.verdict(q.Newest)
+	case q.Kind != Received || len(rows) == 0:
+	case q.BlockHash != nil: // a block has one slot
+		slots = span{rows[len(rows)-1].Key.Slot, rows[0].Key.Slot + 1}
+	case q.isFull(rows):
+		slots.First = rows[len(rows)-1].Key.Slot
+	}
+	if !c.hasQuorum(slots) || slices.ContainsFunc(c.parts(slots), func(part span) bool { return errors.Is(c.verdict(part.First), errIncomplete) }) {
+		return errIncomplete
+	}
+	return nil
 }

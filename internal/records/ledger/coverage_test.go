@@ -144,8 +144,8 @@ func TestASlotWithVeryManyBidsCanBeListed(t *testing.T) {
 		rows[i] = Row{ID: auction.Hash(auction.Wei(uint64(i))), Key: auction.Key{Slot: auction.Slot(3 + min(i, 2))}}
 	}
 	// No voter has them all, and all have one value.
-	require.NoError(t, n.relays[0].table.change(Received, addRow, rows[:maxScan+3]))
-	require.NoError(t, n.relays[1].table.change(Received, addRow, rows[maxScan:]))
+	n.leave(0, rows[:maxScan+3], nil)
+	n.leave(1, rows[maxScan:], nil)
 	q := All(Received)
 	limited := q
 	limited.Oldest, limited.Newest = 5, 5

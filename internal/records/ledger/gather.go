@@ -4,6 +4,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
@@ -11,6 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/records/quorum"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
 
 const (
@@ -19,6 +23,8 @@ const (
 	// patience is how long a query waits for the last voters once it has enough without them.
 	patience  = 800 * time.Millisecond
 	maxAsking = 32
+	// borrowPatience is how long a follower waits for a voter of its own region.
+	borrowPatience = 100 * time.Millisecond
 
 	// A query is charged for the bytes that it draws from peers, and a fee, which
 	// holds a relay to 10 queries a second.
@@ -31,6 +37,7 @@ const (
 var (
 	errBusy       = auction.Refuse(auction.Overloaded, "too many data queries: try again in a second")
 	errIncomplete = auction.Refuse(auction.Unavailable, "too few regions answered for the answer to be complete")
+	errUnsettled  = errors.New("this voter may yet store bids for that slot")
 )
 
 // request carries a digest of the rows that the asker has, so that a voter with
@@ -40,17 +47,14 @@ type request struct {
 	Have  auction.Hash
 	// Serial is that of the roster that the asker takes for the newest.
 	Serial uint64
+	// Final is set if the rows are to be written down. Only a voter that has settled their slots answers.
+	Final bool
 }
 
 type reply struct {
 	Same    bool
 	Rows    []Row
 	Holding holding
-}
-
-type answer struct {
-	voter roster.RelayID
-	reply
 }
 
 // Find answers a query from the whole network, or refuses: it gives no partial answer.
@@ -64,8 +68,6 @@ func (l *Ledger) Find(ctx context.Context, q Query) ([]Row, error) {
 	}
 	defer func() { <-l.asking }()
 	l.config.AwaitLull(ctx)
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	return l.gather(ctx, q)
 }
 
@@ -86,104 +88,155 @@ func (l *Ledger) admit(q Query) bool {
 // charge may leave the budget in debt, which later queries wait out.
 func (l *Ledger) charge(bytes int) { l.budget.ReserveN(time.Now(), min(bytes, budgetBurst)) }
 
-// gather waits for every voter, since any may have a row that the others lack, but not for long once it has heard enough.
 func (l *Ledger) gather(ctx context.Context, q Query) ([]Row, error) {
-	return l.gatherAfter(ctx, q, nil)
-}
-
-// gatherAfter takes what the voters said in the round before, if there was one.
-func (l *Ledger) gatherAfter(ctx context.Context, q Query, earlier map[roster.RelayID]holding) ([]Row, error) {
-	rows, heard, err := l.ask(ctx, q, l.charge)
+	found, heard, err := l.ask(ctx, request{Query: q}, l.charge)
+	if err == nil {
+		err = heard.check(q, found.rows)
+	}
 	if err != nil {
 		return nil, err
 	}
-	rows = merge(q, rows)
-	if err := heard.checkExpiry(q, rows); err != nil {
-		return nil, err
-	} else if heard.mayHaveRaced(q, earlier) {
-		return l.gatherAfter(ctx, q, heard.heard)
-	}
-	return rows, nil
+	return found.rows, nil
 }
 
-// ask returns every copy of a row that enough voters give, and what they said of themselves.
-func (l *Ledger) ask(ctx context.Context, q Query, charge func(bytes int)) ([]Row, *coverage, error) {
+// listing is the rows that some voters gave, merged, and the bytes that they drew from peers.
+type listing struct {
+	rows  []Row
+	drawn int
+}
+
+// poll collects the voters' replies to a query.
+type poll struct {
+	view  replicated.View
+	query Query
+
+	mu      sync.Mutex
+	replies map[roster.RelayID]reply
+}
+
+func (p *poll) tally(in func(roster.RelayID) bool) (found listing, heard *coverage) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	heard = &coverage{p.view, map[roster.RelayID]holding{}}
+	var shared []Row
+	for voter, r := range p.replies {
+		if !in(voter) {
+			continue
+		} else if heard.heard[voter] = r.Holding; r.Same {
+			shared = r.Rows
+		} else {
+			found.rows = append(found.rows, r.Rows...)
+		}
+	}
+	found.drawn = len(found.rows) * rowSize
+	horizon := heard.marks().Horizon // voters delete expired rows at different moments
+	found.rows = merge(p.query, slices.DeleteFunc(append(found.rows, shared...), func(row Row) bool { return row.Key.Slot < horizon }))
+	return found, heard
+}
+
+// enough is true of voters that have yet to answer if they might make it so.
+func (p *poll) enough(voters []roster.RelayID, in func(roster.RelayID) bool) bool {
+	p.mu.Lock()
+	awaited := slices.ContainsFunc(voters, func(id roster.RelayID) bool { _, heard := p.replies[id]; return in(id) && !heard })
+	p.mu.Unlock()
+	if awaited {
+		return (&coverage{view: p.view}).rosterOf(p.query.concerns().End - 1).IsQuorum(in)
+	}
+	found, heard := p.tally(in)
+	return !errors.Is(heard.check(p.query, found.rows), errIncomplete)
+}
+
+// ask waits for every voter, since any may have a row that the others lack, but not for long once it has heard enough.
+// The caller must check what the answers prove.
+func (l *Ledger) ask(ctx context.Context, asked request, charge func(bytes int)) (listing, *coverage, error) {
 	view, err := l.delivered.InForce()
 	if err != nil {
-		return nil, nil, errIncomplete
+		return listing{}, nil, errIncomplete
 	}
-	own, ownErr := l.reply(ctx, q, view.Serial)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	asked.Serial = view.Serial
+	own, ownErr := l.reply(ctx, asked)
 	if errors.Is(ownErr, errTooBroad) {
-		return nil, nil, errTooBroad
+		return listing{}, nil, errTooBroad
+	} else if asked.Query.Kind == Received && !view.Roster.Votes(l.config.Self) && (view.Previous == nil || !view.Previous.Votes(l.config.Self)) {
+		own.Rows = l.borrowRows(ctx, view.Roster, asked)
+		charge(len(own.Rows) * rowSize)
 	}
-	heard := newCoverage(view, q)
-	asked := request{Query: q, Have: digestOf(own.Rows), Serial: view.Serial}
-	answers, err := quorum.Call(ctx, heard.voters(), heard.enough, patience, func(voter roster.RelayID) (answer, error) {
-		theirs, err := own, ownErr
+	asked.Have = digestOf(own.Rows)
+	p := &poll{view: view, query: asked.Query, replies: map[roster.RelayID]reply{}}
+	voters := (&coverage{view: view}).voters(asked.Query.concerns())
+	enough := func(in func(roster.RelayID) bool) bool { return p.enough(voters, in) }
+	_, _ = quorum.Call(ctx, voters, enough, patience, func(voter roster.RelayID) (struct{}, error) { // the replies say why it failed
+		theirs, err := reply{Same: true, Holding: own.Holding}, ownErr
 		if voter != l.config.Self {
 			theirs, err = queryCall.Call(ctx, l.config.Peers, voter, asked)
 			charge(len(theirs.Rows) * rowSize)
 		}
-		if heard.note(voter, theirs.Holding); theirs.Same {
+		if theirs.Same {
 			theirs.Rows = own.Rows
 		}
-		return answer{voter, theirs}, err
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if err == nil {
+			p.replies[voter] = theirs
+		}
+		return struct{}{}, err
 	})
-	if err != nil {
-		return nil, nil, errIncomplete
+	found, heard := p.tally(func(roster.RelayID) bool { return true })
+	return found, heard, nil
+}
+
+// borrowRows asks one voter nearby first. A follower has no book, and every voter would otherwise send it the same rows.
+func (l *Ledger) borrowRows(ctx context.Context, members *roster.Roster, asked request) []Row {
+	self, listed := members.Member(l.config.Self)
+	if !listed {
+		return nil
 	}
-	// Only the voters whose rows came in time can vouch for them.
-	var rows []Row
-	counted := newCoverage(view, q)
-	for _, a := range answers {
-		rows = append(rows, a.Rows...)
-		counted.note(a.voter, a.Holding)
-	}
-	return rows, counted, nil
+	ctx, cancel := context.WithTimeout(ctx, borrowPatience)
+	defer cancel()
+	nearby := members.Voters(self.Region)
+	theirs, _ := queryCall.Call(ctx, l.config.Peers, nearby[rand.IntN(len(nearby))], asked) // or else they do
+	return theirs.Rows
 }
 
 func (l *Ledger) handleQuery(ctx context.Context, _ roster.RelayID, r request) (reply, error) {
-	if err := r.Query.check(); err != nil {
+	usual := r.Query
+	if usual.Kind == Received && usual.Limit == closeRows {
+		usual.Limit = Received.MaxRows()
+	}
+	if err := usual.check(); err != nil {
 		return reply{}, err
 	}
-	own, err := l.reply(ctx, r.Query, r.Serial)
+	own, err := l.reply(ctx, r)
 	if digestOf(own.Rows) == r.Have {
 		own.Same, own.Rows = true, nil
 	}
 	return own, err
 }
 
-func (l *Ledger) reply(ctx context.Context, q Query, serial uint64) (own reply, err error) {
-	err = l.delivered.Under(serial, func() (err error) {
-		own.Holding = l.holdingFor(q)
-		if own.Rows, err = l.answer(ctx, q); err == nil {
-			own.Holding.Expiry, err = l.expiryFor(q)
-		}
-		return err
-	})
-	return own, err
-}
-
-// answer runs a query on this relay's own rows. One runs at a time, so that
-// queries can never take more than one core.
-func (l *Ledger) answer(ctx context.Context, q Query) (rows []Row, err error) {
+// reply runs a query on this relay's own rows. One runs at a time, so that queries can never take more than one core.
+func (l *Ledger) reply(ctx context.Context, r request) (own reply, err error) {
+	if r.Final && !l.IsSettled(r.Query.Newest) {
+		return own, errUnsettled
+	}
 	select {
 	case l.answering <- struct{}{}:
 		defer func() { <-l.answering }()
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return own, ctx.Err()
 	}
-	if q.Kind == Received {
-		if err := l.indexFor(ctx, q); err != nil {
-			return nil, err
+	err = l.delivered.Under(r.Serial, func() (err error) {
+		if r.Query.Kind == Received {
+			own.Rows, own.Holding, err = l.received(r.Query)
+			return err
 		}
-		return l.table.find(q)
-	}
-	err = l.delivered.Vouch(func() (err error) {
-		rows, err = l.table.find(q)
-		return err
+		return l.delivered.Vouch(func() (err error) {
+			own.Rows, err = l.table.find(r.Query)
+			return err
+		})
 	})
-	return rows, err
+	return own, err
 }
 
 func digestOf(rows []Row) auction.Hash { return sha256.Sum256(codec.Marshal(&rows)) }

@@ -1,17 +1,16 @@
 // Package ledger is the public record behind the data API: which blocks the
 // network delivered, and which bids it received.
 //
-// Every relay keeps every delivered block's row. A received bid's row is kept by
-// the voters that hold the bid. A query goes to all voters and merges what they
-// say, so its answer does not depend on the relay that was asked.
+// Every relay keeps every delivered block's row. Every voter keeps a record of each slot,
+// which has its bids and the facts that relays have noted. A list is given only if it has
+// every acknowledged bid: by a record that says so, or by the disks of enough voters.
+// A query goes to all voters and merges what they say, so its answer does not depend on the relay that was asked.
 package ledger
 
 import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -28,7 +27,7 @@ import (
 // cannot be had again, so they may use half of what the store leaves.
 const lastRoom = 256 << 20
 
-// lastTraceRoom is the same for received bids, so that those that fill a disk still leave traces.
+// lastTraceRoom is the same for slots' records, so that the bids that fill a disk still leave traces.
 const lastTraceRoom = 384 << 20
 
 // Config is what a Ledger works with.
@@ -42,13 +41,15 @@ type Config struct {
 	Store  *store.Store
 	// Closed returns the last slot whose auction is over.
 	Closed func() auction.Slot
+	// SettledBelow returns the slot before which no bid need be acknowledged any more.
+	SettledBelow func() auction.Slot
 	// Repaired, if set, reports that repair has found the store to lack nothing, under the roster in force.
 	Repaired func() bool
 	// Refilling, if set, reports that the store may lack bids that it once had.
 	Refilling func() bool
 	// FoundWholeFrom is the store's WholeFrom as it was opened, before this run doubted it.
 	FoundWholeFrom auction.Slot
-	// TraceSlots is how much longer than a bid its row is kept. If it is set, so is KeepFrom: the first slot whose bids are kept once a given one is on sale.
+	// TraceSlots is how much longer than a bid its slot's record is kept. KeepFrom, if set, is the first slot whose bids are kept once a given one is on sale.
 	TraceSlots auction.Slot
 	KeepFrom   func(newest auction.Slot) auction.Slot
 	// AwaitLull returns once the network is not at the height of an auction, or ctx ends.
@@ -69,21 +70,7 @@ type Ledger struct {
 	refused atomic.Uint64
 
 	unsaved unsaved
-	// firstSlot had not gone on sale when this run began.
-	firstSlot auction.Slot
-	// indexing is held for each step of indexSome.
-	indexing sync.Mutex
-	// reviewing is held for each change to the tenures.
-	reviewing sync.Mutex
-	// unaware is set until a disk that has just been refilled has heard what lapsed before that.
-	unaware atomic.Bool
-	// doubted is set from a refill until the lists that it left without a tenure have been seen to.
-	doubted atomic.Bool
-	// mended is the footing on which no list was last found to need mending.
-	mended atomic.Pointer[footing]
-
-	// indexFrom is the slot from which the sweep of the store goes on downwards. Only Run uses it.
-	indexFrom auction.Slot
+	recording
 }
 
 // Open opens the ledger and sets its handlers on config.Peers.
@@ -100,10 +87,12 @@ func Open(config Config) (*Ledger, error) {
 	l := &Ledger{
 		config: config, delivered: delivered, table: table{delivered.DB()},
 		asking: make(chan struct{}, maxAsking), answering: make(chan struct{}, 1),
-		budget: rate.NewLimiter(budgetPerSecond, budgetBurst), indexFrom: math.MaxUint64, firstSlot: config.Closed() + openSlots,
+		budget:  rate.NewLimiter(budgetPerSecond, budgetBurst),
 		unsaved: unsaved{records: map[string]bool{}},
 	}
-	l.doubted.Store(l.isRefilling())
+	if err := l.openBook(); err != nil {
+		return nil, errors.Join(err, delivered.Close())
+	}
 	if err := errors.Join(l.adoptRows(), l.adoptNotices()); err != nil {
 		config.Logger.Warn("could not share the ledger's older rows; they are still listed, and the next start tries again", "error", err)
 	}
@@ -113,7 +102,7 @@ func Open(config Config) (*Ledger, error) {
 }
 
 // Close releases the files.
-func (l *Ledger) Close() error { return l.delivered.Close() }
+func (l *Ledger) Close() error { return errors.Join(l.book.Close(), l.delivered.Close()) }
 
 // Refused counts the queries that were over this relay's limits.
 func (l *Ledger) Refused() uint64 { return l.refused.Load() }

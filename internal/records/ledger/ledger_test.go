@@ -48,7 +48,7 @@ func newNetwork(tb testing.TB) *network {
 		n.start(id, tb.TempDir())
 	}
 	for _, r := range n.relays {
-		r.delivered.Refill(tb.Context())
+		r.refill(tb.Context())
 	}
 	return n
 }
@@ -57,7 +57,8 @@ func (n *network) start(id roster.RelayID, dir string) {
 	l, err := Open(Config{
 		Dir: dir, Self: id, Roster: n.links.Roster, Peers: n.links.Ports[id], Store: storetest.Open(n, store.Options{}),
 		Repaired: func() bool { return !n.refilling[id].Load() }, Refilling: n.refilling[id].Load, Group: new(replicated.Group),
-		Closed: func() auction.Slot { return closedSlot }, AwaitLull: func(context.Context) {}, Logger: slog.New(slog.DiscardHandler),
+		Closed: func() auction.Slot { return closedSlot }, SettledBelow: func() auction.Slot { return closedSlot },
+		AwaitLull: func(context.Context) {}, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(n, err)
 	n.Cleanup(func() { require.NoError(n, l.Close()) })
@@ -148,9 +149,7 @@ func TestReceivedBidsMergeFromTheirHolders(t *testing.T) {
 	require.Equal(t, []int64{20, 10}, n.find(Received, inSlot(5)))
 	require.Equal(t, []int64{99}, n.find(Received, inSlot(closedSlot+1)), "an open auction's bids are listed")
 	n.bid(closedSlot+1, 0, 100, 1, 2)
-	for _, r := range n.relays {
-		r.tend(t.Context(), closedSlot)
-	}
+	n.record()
 	require.Equal(t, []int64{100, 99, 5, 10}, n.find(Received, byBuilder(0)))
 	rows, err := n.relays[1].Find(t.Context(), All(Received))
 	require.NoError(t, err)
@@ -170,9 +169,11 @@ func TestRetentionRemovesReceivedRowsOnly(t *testing.T) {
 	r := n.relays[0]
 	require.NoError(t, r.Deliver(n.bid(5, 0, 10, 0)))
 	n.bid(6, 0, 20, 0)
-	r.tend(t.Context(), closedSlot)
-	require.NoError(t, r.config.Store.DeleteBefore(6))
-	r.tend(t.Context(), closedSlot)
+	n.record()
+	for _, r := range n.relays {
+		require.NoError(t, r.config.Store.DeleteBefore(6))
+	}
+	aging{n, t, 0}.recordBelow(closedSlot + 1)
 	require.Equal(t, []int64{20}, n.find(Received, byBuilder(0)))
 	require.Equal(t, []int64{10}, n.find(Delivered, unfiltered))
 }
@@ -391,7 +392,7 @@ func TestAWipedVoterCountsForReceivedBidsOnlyBesideAllOthers(t *testing.T) {
 	_, err = n.relays[2].Find(t.Context(), All(Received))
 	requireRefusal(t, err, auction.Unavailable)
 	n.links.SetDown(false, 0)
-	n.relays[1].delivered.Refill(t.Context())
+	n.relays[1].refill(t.Context())
 	n.links.SetDown(true, 0)
 	require.Equal(t, []int64{10}, n.find(Received, inSlot(5)))
 	n.refilling[1].Store(true)
@@ -405,7 +406,7 @@ func TestAVoterThatGetsItsSeatBackIsRepairedAnew(t *testing.T) {
 	returning, err := Open(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, returning.Close()) })
-	returning.delivered.Refill(t.Context())
+	returning.refill(t.Context())
 	require.True(t, returning.hasAllBids())
 
 	n.bid(5, 0, 10, 0, follower) // its stand-in

@@ -2,78 +2,144 @@ package ledger
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
+	"sync"
 
-	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 )
 
-// sweepBids is about how many bids are checked for a row in one step.
-const sweepBids = 2048
+// A voter answers from its book, and for slots that its book has yet to close, from its stored bids.
 
-// The ledger's claims about its received rows.
-var (
-	// sweptKey has the slot from which on every bid has a row, unless the store says that it is unlisted.
-	sweptKey = []byte("SWEPT")
-	// repairedKey has the first slot and the voters of the roster under which repair last found that this relay's bids were all there.
-	repairedKey = []byte("REPAIRED")
+const (
+	// openSlots is how far beyond the last closed slot the first one lies that has yet to go on sale.
+	openSlots = 3
+	// readBids is about how many stored bids one query may read.
+	readBids = 8192
+	// lateBids is how many it reads of closed slots. Those that the book lacks were never acknowledged.
+	lateBids = 256
 )
 
-var errIndexing = errors.New("this voter has yet to list some of its bids")
+// repairedKey has the first slot and the voters of the roster under which repair last found that this relay's bids were all there.
+var repairedKey = []byte("REPAIRED")
 
-// indexFor gives a row to every bid that a query may want, or fails.
-func (l *Ledger) indexFor(ctx context.Context, q Query) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout/2)
-	defer cancel()
-	for ctx.Err() == nil {
-		if done, err := l.indexSome(q.Oldest, q.Newest); done || err != nil {
-			return err
+// received returns this relay's rows for a query, and what they prove. What only grows is read before the rows, and what may be lost after.
+func (l *Ledger) received(q Query) (rows []Row, h holding, _ error) {
+	round, earlier, hadAll := l.book.Round(), l.earlier.Load(), l.hasAllBids()
+	lostBefore := l.lostBelow()
+	closed, whole, err := l.book.contents()
+	if err != nil {
+		return nil, h, err
+	}
+	listed, err := l.listedSlots(earlier)
+	if err != nil {
+		return nil, h, err
+	}
+	h = l.holdingAsVoter()
+	h.Closed, h.Whole = closed.within(q.slots()), whole.within(q.slots())
+	rows, h.Unread, err = l.storedRows(q, closed, listed)
+	recorded, unread := l.book.find(q)
+	old, unreadOld := l.earlierRows(q, earlier)
+	if err := errors.Join(err, unread, unreadOld); err != nil {
+		return nil, h, err
+	}
+	if h.Marks, err = l.marks(); err != nil || l.book.Round() != round {
+		return nil, h, errors.Join(err, errIncomplete)
+	}
+	// Old rows that went meanwhile are in the book, which was read first.
+	if l.earlier.Load() != earlier {
+		return l.received(q)
+	}
+	h.Unsure, h.Tenures, h.Wish = l.unsureSlots(h.Marks), l.tenuresIn(q.slots(), earlier, h.Marks), l.wish()
+	if h.LostBelow = max(lostBefore, l.lostBelow()); !hadAll {
+		h.PartialBelow = max(l.firstSlot, l.book.View().From)
+		if l.isRefilling() {
+			h.LostBelow = max(h.LostBelow, h.PartialBelow)
 		}
 	}
-	return errIndexing
+	return merge(q, slices.Concat(recorded, old, newTo(slices.Concat(recorded, old), rows))), h, nil
 }
 
-// indexSome takes one step toward a row for every bid of some slots.
-func (l *Ledger) indexSome(oldest, newest auction.Slot) (done bool, err error) {
-	l.indexing.Lock()
-	defer l.indexing.Unlock()
-	refs, err := l.config.Store.Unlisted(oldest, newest, sweepBids)
-	if err == nil && len(refs) > 0 {
-		if err = l.addRows(refs); err == nil {
-			err = l.config.Store.Listed(refs)
+// newTo returns the rows that add a bid or an earlier time to some others. A row that is stored thus stays as its release wrote it.
+func newTo(held, rows []Row) []Row {
+	times := make(map[auction.Hash]int64, len(held))
+	for _, row := range held {
+		times[row.ID] = row.ReceivedMs
+	}
+	return slices.DeleteFunc(slices.Clone(rows), func(row Row) bool {
+		at, known := times[row.ID]
+		return known && at <= row.ReceivedMs
+	})
+}
+
+// storedRows reads the bids that are in no other list. It stops at some thousands, and says which slots it has left unread.
+func (l *Ledger) storedRows(q Query, closed spans, listed span) (rows []Row, unread spans, _ error) {
+	var refs []auction.Ref
+	disk, gaps := l.config.Store, closed.gaps(q.slots())
+	for _, s := range slices.Backward(gaps) {
+		for _, part := range []span{s.within(span{listed.End, lastSlot}), s.within(listed), s.within(span{0, min(listed.First, listed.End)})} {
+			if part.isEmpty() {
+				continue
+			} else if len(refs) >= readBids {
+				unread = append(unread, part)
+				continue
+			}
+			more, floor, err := l.refsIn(part, listed.has(part.First))
+			if err != nil {
+				return nil, nil, err
+			}
+			refs, unread = append(refs, more...), append(unread, span{part.First, floor})
 		}
 	}
-	if err != nil || len(refs) == sweepBids {
-		return false, err
-	}
-	// A ledger that is new, or of an earlier release, is swept once from the top.
-	claim, err := l.table.claim(sweptKey)
-	swept := auction.Slot(math.MaxUint64)
-	if len(claim) == 8 {
-		swept = auction.Slot(binary.BigEndian.Uint64(claim))
-	}
-	switch {
-	case err != nil || swept <= oldest:
-		return err == nil, err
-	case oldest == newest:
-		_, err = l.indexBids(oldest, newest, 1)
-		return err == nil, err
-	}
-	floor, err := l.indexBids(0, swept-1, sweepBids)
+	late, err := disk.Unlisted(q.Oldest, q.Newest, lateBids)
 	if err != nil {
-		return false, err
+		return nil, nil, err
 	}
-	return floor <= oldest, l.table.setClaim(sweptKey, claim, bigEndian(uint64(floor)))
+	refs = append(refs, slices.DeleteFunc(late, func(ref auction.Ref) bool { return gaps.has(ref.Slot) })...)
+	rows, err = l.rowsOf(slices.DeleteFunc(refs, func(ref auction.Ref) bool { return !passes(q.BlockHash, ref.BlockHash) }))
+	return slices.DeleteFunc(rows, func(row Row) bool { return !q.wants(&row) }), spansOf(unread...), err
+}
+
+// refsIn is complete from floor up. If an earlier release listed the slots, it leaves out the bids that it gave a row.
+func (l *Ledger) refsIn(slots span, listed bool) (refs []auction.Ref, floor auction.Slot, err error) {
+	if listed {
+		if refs, err = l.config.Store.Unlisted(slots.First, slots.End-1, readBids); len(refs) < readBids {
+			return refs, slots.First, err
+		}
+	}
+	return l.config.Store.Refs(slots.First, slots.End-1, readBids)
+}
+
+// rowsOf passes over a bid that has just gone. The store tells of that as a deletion or a loss.
+func (l *Ledger) rowsOf(refs []auction.Ref) (rows []Row, _ error) {
+	for _, ref := range refs {
+		record, err := l.config.Store.Record(ref)
+		if errors.Is(err, store.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		row, err := rowOf(record.Bid)
+		if err != nil {
+			return nil, err
+		}
+		row.ReceivedMs = record.ReceivedAt.UnixMilli()
+		rows = append(rows, row)
+	}
+	return rows, nil
+}
+
+func (q Query) wants(row *Row) bool {
+	return q.matches(row) && (q.After == nil || bytes.Compare(row.place(false), q.After.place(false)) < 0)
 }
 
 // hasAllBids reports whether this relay's store has every bid that it should, so that a quorum with it in meets every bid's holders.
+// Its book must count too, since repair brings no bid that has expired, and only the book tells of those.
 func (l *Ledger) hasAllBids() bool {
-	if l.delivered.Counts() != nil {
+	if l.delivered.Counts() != nil || l.book.Counts() != nil {
 		return false
 	}
 	view := l.delivered.View()
@@ -85,93 +151,63 @@ func (l *Ledger) hasAllBids() bool {
 	switch {
 	case err == nil && bytes.Equal(held, claim):
 		return true
-	case view.Previous != nil || l.config.Repaired == nil || !l.config.Repaired():
+	case view.Previous != nil || !l.isRepaired():
 		return false
 	}
 	_ = l.table.setClaim(repairedKey, held, claim) // or else repair is asked again
 	return true
 }
 
-// sweepStore carries on an endless pass over the store, which restores any row that is missing although its bid is marked as listed.
-func (l *Ledger) sweepStore(closed auction.Slot) error {
-	floor, err := l.indexBids(0, min(l.indexFrom, closed), sweepBids)
-	if err != nil {
-		return err
-	}
-	if l.indexFrom = floor - 1; floor == 0 {
-		l.indexFrom = math.MaxUint64
-	}
-	return nil
+func (l *Ledger) isRepaired() bool { return l.config.Repaired != nil && l.config.Repaired() }
+
+func (l *Ledger) isRefilling() bool { return l.config.Refilling != nil && l.config.Refilling() }
+
+// losses is what the ledger has seen of the damage that the store has found in this run.
+type losses struct {
+	mu    sync.Mutex
+	times uint64
+	below auction.Slot
 }
 
-// indexBids works down from the newest slot, and returns the oldest that it finished.
-func (l *Ledger) indexBids(oldest, newest auction.Slot, enough int) (floor auction.Slot, err error) {
-	refs, floor, err := l.config.Store.Refs(oldest, newest, enough)
-	if err != nil || len(refs) == 0 {
-		return floor, err
+// lostBelow returns the slot before which the store may lack bids that it once had.
+func (l *Ledger) lostBelow() (below auction.Slot) {
+	disk, seen := l.config.Store, &l.losses
+	seen.mu.Lock()
+	defer seen.mu.Unlock()
+	if times, newest := disk.Losses(); times != seen.times {
+		seen.times, seen.below = times, min(newest, l.config.Closed()+openSlots-1)+1
 	}
-	held, err := l.table.find(Query{Kind: Received, Oldest: floor, Newest: newest, Limit: maxScan})
-	if err != nil {
-		return floor, err
+	if seen.below > 0 && l.isRepaired() {
+		seen.below = 0
 	}
-	indexed := make(map[auction.Hash]bool, len(held))
-	for _, row := range held {
-		indexed[row.ID] = true
+	if disk.WholeFrom() == repair.Refilling {
+		return max(seen.below, l.firstSlot, disk.VouchesFrom())
 	}
-	return floor, l.addRows(slices.DeleteFunc(refs, func(ref auction.Ref) bool { return indexed[ref.ID] }))
+	return seen.below
 }
 
-func (l *Ledger) addRows(refs []auction.Ref) error {
-	var rows []Row
-	var gone []auction.Slot
-	for _, ref := range refs {
-		row, err := l.rowFromStore(ref)
-		switch {
-		case err == nil:
-			rows = append(rows, row)
-		case errors.Is(err, store.ErrNotFound):
-			if !l.hasRow(ref) {
-				gone = append(gone, ref.Slot)
-			}
-		default:
-			return err
-		}
+// unsureSlots are those whose bids this store may lack for good, however well it has been repaired.
+func (l *Ledger) unsureSlots(m marks) spans {
+	disk := l.config.Store
+	wholeFrom, gone := disk.WholeFrom(), max(disk.ExpiredBelow(), auction.Slot(disk.Bookmark(store.Missed)))
+	// Repair brings no bid that its holders had deleted. An earlier release noted how far that went.
+	filled := max(min(wholeFrom, lastSlot-openSlots-1)+openSlots, l.book.View().From)
+	if disk.Bookmark(store.MissedAt) != uint64(filled)+1 {
+		gone = max(gone, min(m.Deleted, filled))
 	}
-	if len(gone) > 0 {
-		if err := l.disown(slices.Min(gone), slices.Max(gone)+1); err != nil {
-			return err
-		}
+	// If every folder is new or a backup, nobody remembers a deletion. Slots since the backup must not pass for empty.
+	var unseen span
+	if l.config.KeepFrom != nil && (wholeFrom != l.config.FoundWholeFrom || wholeFrom == repair.Refilling) {
+		unseen = span{l.seenBelow, l.config.KeepFrom(min(wholeFrom, l.config.Closed()))}
 	}
-	if len(rows) > 0 && !l.config.Store.Writable() && l.config.Store.Space().Free <= lastTraceRoom {
-		return kv.ErrUnwritable // what room is left is for the relay's votes
-	}
-	return l.table.change(Received, addRow, rows)
+	return spansOf(span{0, gone}, unseen)
 }
 
-func (l *Ledger) hasRow(ref auction.Ref) bool {
-	rows, _ := l.table.find(Query{Kind: Received, Oldest: ref.Slot, Newest: ref.Slot, BlockHash: &ref.BlockHash, Limit: maxScan}) // or it counts as lacking one
-	return slices.ContainsFunc(rows, func(row Row) bool { return row.ID == ref.ID })
-}
-
-func (l *Ledger) rowFromStore(ref auction.Ref) (Row, error) {
-	record, err := l.config.Store.Record(ref)
-	if err != nil {
-		return Row{}, err
+// findSeen returns the slot before which each auction was over when this folder last stored a bid.
+func findSeen(disk *store.Store, closed auction.Slot) auction.Slot {
+	refs, _, _ := disk.Refs(0, closed+openSlots, 1) // or else it has seen none
+	if len(refs) == 0 {
+		return 0
 	}
-	row, err := rowOf(record.Bid)
-	row.ReceivedMs = record.ReceivedAt.UnixMilli()
-	return row, err
-}
-
-// prune removes some rows that are past their retention. Delivered blocks keep theirs.
-func (l *Ledger) prune() error {
-	keepsFrom := l.tracesFrom()
-	if err := l.reviewTenures(0, 0); err != nil || keepsFrom == 0 {
-		return err
-	}
-	rows, err := l.table.find(Query{Kind: Received, Newest: keepsFrom - 1, Limit: sweepBids})
-	if err != nil {
-		return err
-	}
-	return l.table.change(Received, removeRow, rows)
+	return max(refs[0].Slot, 1) - 1
 }

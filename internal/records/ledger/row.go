@@ -95,7 +95,7 @@ func merge(q Query, rows []Row) []Row {
 		if q.Kind == Delivered {
 			order = compareTruth(&row, &held)
 		}
-		if !seen || cmp.Or(order, row.ID.Compare(held.ID)) < 0 {
+		if !seen || cmp.Or(order, row.ID.Compare(held.ID), bytes.Compare(row.FeeRecipient[:], held.FeeRecipient[:])) < 0 {
 			kept[name] = row
 		}
 	}

@@ -16,6 +16,8 @@ const maxScan = 20_000
 
 var errTooBroad = auction.Refuse(auction.TooLarge, "the query would scan over %d rows: leave out order_by, give a limit, or add a narrower filter", maxScan)
 
+var errClaimChanged = errors.New("the ledger's database has been replaced")
+
 // table is the indexes of rows on this relay's disk. Each can be had again from the store or from peers.
 type table struct{ db *kv.DB }
 
@@ -47,7 +49,7 @@ func (t *table) claim(key []byte) (value []byte, err error) {
 func (t *table) setClaim(key, before, after []byte) error {
 	return t.db.Write(func(db *pebble.DB) error {
 		if held, err := kv.Get(db, key); err != nil || !bytes.Equal(held, before) {
-			return cmp.Or(err, errIndexing)
+			return cmp.Or(err, errClaimChanged)
 		}
 		return db.Set(key, after, pebble.Sync)
 	})

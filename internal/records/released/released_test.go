@@ -104,7 +104,8 @@ func TestLedgerOpensWhole(t *testing.T) {
 	// With an empty store and no real peers, a row can come only from the ledger's own files.
 	l, err := ledger.Open(ledger.Config{
 		Dir: filepath.Join(f.dir, "ledger"), Roster: threeVoters(t), Peers: echo{}, Store: storetest.Open(t, store.Options{}),
-		Closed: func() auction.Slot { return 100 }, AwaitLull: func(context.Context) {}, Logger: slog.New(slog.DiscardHandler),
+		Closed: func() auction.Slot { return 100 }, SettledBelow: func() auction.Slot { return 100 },
+		AwaitLull: func(context.Context) {}, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	defer l.Close()

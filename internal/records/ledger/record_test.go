@@ -1,0 +1,331 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/base/kv"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/repair"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+func (l *Ledger) refill(ctx context.Context) {
+	l.delivered.Refill(ctx)
+	l.book.Refill(ctx)
+}
+
+func (n *network) up() (relays []*Ledger) {
+	for id, r := range n.relays {
+		if !n.links.Ports[id].Down.Load() {
+			relays = append(relays, r)
+		}
+	}
+	return relays
+}
+
+// record does what Run would at each relay that is up. Slots that cannot be closed stay open.
+func (n *network) record() {
+	for _, r := range n.up() {
+		if r.votes() {
+			_ = r.closeAll(n.Context(), span{0, r.settledBelow()})
+		}
+	}
+	for _, r := range n.up() {
+		for _, peer := range n.up() {
+			if r != peer && peer.votes() {
+				require.NoError(n, r.book.Pull(n.Context(), peer.config.Self))
+			}
+		}
+		for more := true; more; {
+			var err error
+			more, err = r.tend(n.Context())
+			require.NoError(n, err)
+		}
+	}
+}
+
+// aging keeps bids for 100 slots.
+type aging struct {
+	*network
+	t          *testing.T
+	traceSlots auction.Slot
+}
+
+// newAging has three bids of slot 950, each on two voters.
+func newAging(t *testing.T, traceSlots auction.Slot) aging {
+	n := aging{newNetwork(t), t, traceSlots}
+	n.bid(950, 0, 10, 0, 1)
+	n.bid(950, 0, 20, 1, 2)
+	n.bid(950, 0, 30, 2, 0)
+	return n
+}
+
+func (n aging) recordBelow(settled auction.Slot) {
+	for _, r := range n.relays {
+		r.config.TraceSlots, r.config.KeepFrom = n.traceSlots, func(newest auction.Slot) auction.Slot { return max(newest, 100) - 100 }
+		r.config.Closed = func() auction.Slot { return settled }
+		r.config.SettledBelow = r.config.Closed
+	}
+	n.record()
+}
+
+// reach applies retention at every relay that is up, as of a slot.
+func (n aging) reach(closed auction.Slot) {
+	n.recordBelow(closed - 1)
+	for _, r := range n.up() {
+		before := r.Expirable(closed - 100)
+		r.Retire(before)
+		require.NoError(n, r.config.Store.DeleteBefore(before))
+	}
+	n.recordBelow(closed)
+}
+
+// wipe gives a voter an empty disk, whose refill ends at a slot.
+func (n aging) wipe(id roster.RelayID, closed auction.Slot) {
+	n.start(id, n.t.TempDir())
+	n.relays[id].refill(n.t.Context())
+	require.NoError(n, n.relays[id].config.Store.SetWholeFrom(closed))
+}
+
+func (n aging) requireRefused(code auction.Code, narrow func(*Query)) {
+	n.t.Helper()
+	q := All(Received)
+	narrow(&q)
+	_, err := n.relays[follower].Find(n.Context(), q)
+	requireRefusal(n.t, err, code)
+}
+
+func (n aging) requireWhole() {
+	n.t.Helper()
+	require.Equal(n.t, []int64{30, 20, 10}, n.find(Received, inSlot(950)))
+}
+
+func TestAnExpiredSlotSaysSo(t *testing.T) {
+	n := newAging(t, 0)
+	n.reach(1050)
+	n.requireWhole()
+	n.reach(1052)
+	n.requireRefused(auction.Expired, inSlot(950))
+	require.Empty(t, n.find(Received, inSlot(952)))
+	require.Empty(t, n.find(Delivered, inSlot(950)))
+	n.links.Ports[1].Down.Store(true)
+	n.requireRefused(auction.Expired, inSlot(950))
+}
+
+func TestTracesOutliveTheirBidsForTheirOwnPeriod(t *testing.T) {
+	n := newAging(t, 500)
+	for _, closed := range []auction.Slot{1051, 1550} {
+		n.reach(closed)
+		n.requireWhole()
+	}
+	n.reach(1552)
+	n.requireRefused(auction.Expired, inSlot(950))
+	require.Empty(t, n.find(Received, byBuilder(0)))
+	held, err := n.relays[0].book.scanKeys([]byte{filterPrefix}, []byte{filterPrefix + 1}, kv.Ascending, 0)
+	require.NoError(t, err)
+	require.Empty(t, held, "the index has gone too")
+
+	n.traceSlots = 900
+	n.wipe(0, 1552)
+	n.wipe(1, 1552)
+	n.reach(1554)
+	n.requireRefused(auction.Expired, inSlot(950))
+}
+
+func TestOneVotersRetentionEndsNoList(t *testing.T) {
+	n := newAging(t, 0)
+	n.record()
+	require.NoError(t, n.relays[2].config.Store.DeleteBefore(951))
+	n.recordBelow(1010)
+	n.wipe(0, 1010)
+	n.wipe(1, 1010)
+	n.recordBelow(1011)
+	n.requireWhole()
+}
+
+func TestTracesOutliveWipesInTurnAndTogether(t *testing.T) {
+	n := newAging(t, 500)
+	n.reach(1051)
+	for id := range roster.RelayID(3) {
+		n.wipe(id, 1060)
+	}
+	n.start(0, t.TempDir())
+	n.start(1, t.TempDir())
+	n.requireWhole()
+	n.links.SetDown(true, 2)
+	n.requireRefused(auction.Unavailable, inSlot(950))
+	n.requireRefused(auction.Unavailable, byBuilder(0))
+}
+
+// This was A32.
+func TestVotersThatWereRefilledBeforeTheirBackupsKeepTheTraces(t *testing.T) {
+	n := newAging(t, 500)
+	for _, r := range n.relays[:2] {
+		require.NoError(t, r.config.Store.SetWholeFrom(960))
+	}
+	n.record()
+	for _, r := range n.relays[:2] {
+		require.NoError(t, r.config.Store.Abandon(951))
+		require.NoError(t, r.config.Store.SetWholeFrom(1060))
+	}
+	n.reach(1061)
+	n.requireWhole()
+}
+
+func TestAVoterThatDoubtsItsBidsStillAnswersForRecordedSlots(t *testing.T) {
+	n := newAging(t, 0)
+	n.record()
+	n.links.SetDown(true, 2)
+	require.NoError(t, n.relays[0].config.Store.SetWholeFrom(repair.Refilling))
+	n.requireWhole()
+	n.requireRefused(auction.Unavailable, inSlot(closedSlot))
+}
+
+func TestBidsThatAreDeletedBeforeTheirRecordLeaveNoShortList(t *testing.T) {
+	n := newAging(t, 500)
+	for _, r := range n.relays[:2] {
+		require.NoError(t, r.config.Store.DeleteBefore(951))
+	}
+	n.requireRefused(auction.Expired, inSlot(950))
+	n.reach(1052)
+	n.requireRefused(auction.Expired, inSlot(950))
+	require.Equal(t, []int64{30, 20}, n.find(Received, byBuilder(0)), "what was left is kept")
+	require.Zero(t, n.relays[0].Pending())
+}
+
+func TestNoBidExpiresBeforeItsSlotIsRecorded(t *testing.T) {
+	n := newAging(t, 500)
+	n.links.SetDown(true, 1, 2)
+	n.reach(2000)
+	r := n.relays[0]
+	require.LessOrEqual(t, r.config.Store.ExpiredBelow(), auction.Slot(950))
+	require.Positive(t, r.Pending())
+	n.links.SetDown(false, 1, 2)
+	n.traceSlots = 5000
+	n.reach(2002)
+	require.EqualValues(t, 1902, r.config.Store.ExpiredBelow())
+	require.Zero(t, r.Pending())
+	n.requireWhole()
+}
+
+func TestASlotStaysOpenWhileABidMayBeOnlyAtASilentVoter(t *testing.T) {
+	n := newAging(t, 500)
+	n.refilling[1].Store(true)
+	n.start(1, t.TempDir())
+	n.relays[1].refill(t.Context())
+	n.links.SetDown(true, 0)
+	n.record()
+	n.requireRefused(auction.Unavailable, inSlot(950))
+	n.links.SetDown(false, 0)
+	n.record()
+	n.links.SetDown(true, 0)
+	n.requireWhole()
+}
+
+func TestOnlyVotersThatHaveSettledASlotCloseIt(t *testing.T) {
+	n := newNetwork(t)
+	n.relays[0].config.SettledBelow = func() auction.Slot { return closedSlot + 10 }
+	n.record()
+	gaps, err := n.relays[0].gapsIn(span{closedSlot, closedSlot + 10})
+	require.NoError(t, err)
+	require.Equal(t, spans{{closedSlot, closedSlot + 10}}, gaps)
+
+	n.relays[0].config.SettledBelow = func() auction.Slot { return closedSlot }
+	require.True(t, n.relays[0].IsSettled(closedSlot+9), "a clock that goes back opens no slot again")
+}
+
+func TestABidThatWasNeverSavedJoinsTheRecordWhenItsHolderReturns(t *testing.T) {
+	n := newAging(t, 500)
+	n.bid(950, 0, 40, 2)
+	n.links.SetDown(true, 2)
+	n.record()
+	n.links.SetDown(false, 2)
+	n.record()
+	n.links.SetDown(true, 2)
+	require.Equal(t, []int64{40, 30, 20, 10}, n.find(Received, inSlot(950)))
+}
+
+func TestARefilledVoterVouchesForNoSlotThatItsHoldersHadDeleted(t *testing.T) {
+	n := aging{newNetwork(t), t, 0}
+	n.bid(950, 0, 10, 0, 1)
+	for _, r := range n.relays[:2] {
+		r.Retire(951)
+		require.NoError(t, r.config.Store.DeleteBefore(951))
+	}
+	n.wipe(0, 1060)
+	n.wipe(1, 1060)
+	n.requireRefused(auction.Expired, inSlot(950))
+	require.Empty(t, n.find(Received, inSlot(951)))
+
+	for slot, want := range map[auction.Slot]bool{950: true, 951: false} {
+		lapsed, err := n.relays[2].HasLapsed(t.Context(), slot)
+		require.NoError(t, err)
+		require.Equal(t, want, lapsed)
+	}
+	n.links.SetDown(true, 0)
+	_, err := n.relays[2].HasLapsed(t.Context(), 951)
+	requireRefusal(t, err, auction.Unavailable)
+}
+
+func TestSlotsThatExpiredSinceEveryBackupDoNotPassForEmpty(t *testing.T) {
+	n := newAging(t, 500)
+	for _, r := range n.relays {
+		r.seenBelow = 960
+		require.NoError(t, r.config.Store.SetWholeFrom(1200))
+	}
+	n.reach(1200)
+	n.requireWhole()
+	n.requireRefused(auction.Expired, inSlot(960))
+}
+
+func TestFactsFromAnyRelayAreKeptOnceAndExpireWithTheirSlot(t *testing.T) {
+	n := newAging(t, 500)
+	n.links.SetDown(true, 0, 1, 2)
+	require.Error(t, n.relays[follower].NoteNow(t.Context(), 950, Sold, []byte("a")))
+	n.links.Settle(t)
+	n.links.SetDown(false, 0, 1, 2)
+	for range 2 {
+		n.relays[1].Note(950, Offered, []byte("b"))
+		n.relays[1].Note(closedSlot+1, Offered, []byte("open"))
+		for _, r := range n.relays {
+			require.NoError(t, r.sendNotes(t.Context()))
+		}
+	}
+	n.reach(1051)
+	n.wipe(1, 1051)
+	n.links.SetDown(true, 0)
+	record, err := n.relays[follower].Record(t.Context(), 950)
+	require.NoError(t, err)
+	require.Len(t, record.Bids, 3)
+	require.Equal(t, []Fact{{Offered, 1, []byte("b")}, {Sold, follower, []byte("a")}}, record.Facts)
+	facts, err := n.relays[2].Facts(t.Context(), closedSlot+1)
+	require.NoError(t, err)
+	require.Empty(t, facts, "none is sent during its auction")
+	require.Zero(t, n.relays[follower].book.Count(), "a follower keeps no record")
+
+	n.links.SetDown(false, 0)
+	n.reach(1552)
+	_, err = n.relays[follower].Record(t.Context(), 950)
+	requireRefusal(t, err, auction.Expired)
+	sheets, err := n.relays[0].book.sheetsOf(950, factsPart)
+	require.NoError(t, err)
+	require.Empty(t, sheets)
+}
+
+func FuzzSheets(f *testing.F) {
+	rows := oneBlock(5, 10, 20)
+	f.Add(closingSheets(span{2, 6}, rows[:1], true)[0], closingSheets(span{4, 6}, rows, false)[0])
+	f.Fuzz(func(t *testing.T, a, b []byte) {
+		first, ok := sheetKey(a)
+		second, also := sheetKey(b)
+		if ok && also && bytes.Equal(first, second) {
+			both := union(a, b)
+			require.Equal(t, both, union(b, a))
+			require.Equal(t, both, union(both, a))
+		}
+	})
+}
