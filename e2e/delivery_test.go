@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/builder"
@@ -71,6 +72,15 @@ func TestTheRecordOfABlockBidSeveralTimesIsTheOneSigned(t *testing.T) {
 	saved, err := builder.Dialer{}.SavedBid(t.Context(), n.Relays()[usWest].URL, firstBuilder, slot.Number, header.BlockHash())
 	require.NoError(t, err)
 	require.Equal(t, n.valuedAt(t, block, 3000).SSZ(), saved)
+
+	name := func(relay int) string { return n.Relays()[relay].Name }
+	parts := fmt.Sprintf(`"taken_by":[%q],"served_by":[%q],"published_by":["`, name(usWest), name(euNorth))
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		sales := string(n.insist(t, usEast, fmt.Sprint("/relay/v1/data/slot_sales?slot=", slot.Number), jsonType, nil).body)
+		assert.Contains(c, sales, `"paid_from":"block"`)
+		assert.Contains(c, sales, parts)
+		assert.Contains(c, sales, fmt.Sprintf(`"offered":[{"relay":%q,"block_hash":"%s","value":"3000"`, name(euNorth), header.BlockHash()))
+	}, 2*n.eth.SlotDuration, 300*time.Millisecond)
 
 	t.Run("and has no value if a stranger was served another", func(t *testing.T) {
 		slot = n.nextAuction()

@@ -81,5 +81,7 @@ func TestATrustlessBidInTheCommonLayoutIsSoldFromTheStakeAndRecordedAsSent(t *te
 			rows := n.call(t, usWest, fmt.Sprint("/relay/v1/data/bidtraces/", list, "?slot=", a.Slot), jsonType, nil).body
 			assert.Regexp(c, `(?i)"proposer_fee_recipient":"`+ethtest.FeeRecipient(int(a.ProposerIndex)).String()+`".*"value":"100000000000"`, string(rows))
 		}
+		sales := n.call(t, usWest, fmt.Sprint("/relay/v1/data/slot_sales?slot=", a.Slot), jsonType, nil).body
+		assert.Regexp(c, `(?i)"paid_from":"stake","block_payee":"`+ethtest.CoopWallet.String(), string(sales))
 	}, longPatience, 100*time.Millisecond)
 }

@@ -199,6 +199,7 @@ func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, job admission
 	mayBeServed := func(bid *auction.Bid) {
 		if !timed {
 			timed = true
+			r.ledger.Took(bid, r.networkTime())
 			r.driver.inspect(func(*membership.Epochs, node.Time) { r.arrivals[bid.Ref()] = arrived })
 		}
 	}

@@ -70,6 +70,8 @@ func (r *Relay) perform(effect host.Effect) {
 		go r.examine(e)
 	case delivery.Keep:
 		go r.keepSale(e)
+	case delivery.Offered:
+		r.ledger.Offered(e.Bid, r.network.GenesisTime.Add(e.At))
 	case delivery.Pin:
 		r.payloads.Soon(func(c *courier.Courier) { c.Pin(e.Bid.Ref()) })
 		go r.contentsOf(e.Block, e.Bid)

@@ -95,6 +95,9 @@ func (r *Relay) publish(job delivery.Publish) {
 	}
 	start := time.Now()
 	verdict, detail := r.tryPublish(job)
+	if verdict.IsPublic() {
+		r.ledger.Published(job.Bid)
+	}
 	r.slots.Published(job.Bid, time.Since(start), verdict, detail)
 	r.driver.step(node.Published{Publish: job, Verdict: verdict, Detail: detail})
 	if !verdict.IsPublic() {

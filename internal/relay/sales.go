@@ -40,7 +40,9 @@ func (r *Relay) recallSales(context.Context) {
 // recordDelivery is called both where the proposer asked and where the block was published, so that the row outlives either relay.
 func (r *Relay) recordDelivery(e delivery.Delivered) {
 	r.log.Info("block published", "slot", e.Bid.Key.Slot, "block", e.Bid.Rank.BlockHash.String(), "wei", e.Value.String(), "inferred", !e.Sure)
-	if err := r.ledger.Sold(ledger.Sale{Bid: e.Bid, Value: e.Value, Sure: e.Sure, TraceOnly: e.TraceOnly}); err != nil {
+	sale := ledger.Sale{Bid: e.Bid, Root: e.Root, Value: e.Value, Sure: e.Sure, TraceOnly: e.TraceOnly}
+	r.ledger.Paid(sale)
+	if err := r.ledger.Sold(sale); err != nil {
 		r.log.Warn("could not record a delivered block yet", "slot", e.Bid.Key.Slot, "error", err)
 	}
 }

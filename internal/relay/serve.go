@@ -30,6 +30,7 @@ func (r *Relay) openPublic() (closeAll func() error) {
 	r.public.Proxies = r.setup.Relay.Proxies()
 	r.proposers = serve.New(r.public, measured{r})
 	dataapi.Route(r.public, r.ledger, r.registry.Lookup)
+	dataapi.RouteSales(r.public, r.ledger, r.nameOf)
 	dataapi.RouteTerms(r.public, r.setup.Roster.Name, r.preferences)
 	self := r.setup.Self
 	dataapi.RouteHome(r.public, dataapi.About{Network: r.setup.Roster.Name, Relay: self.Name, Region: self.Region, SigningKey: auction.PublicKey(self.SigningKey), Gloas: r.gloasWelcome})

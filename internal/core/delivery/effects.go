@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"time"
+
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -72,6 +74,12 @@ type Examine struct {
 
 // Keep asks for a sale to be synced to disk. SaleSynced follows. If it has no settled row at a later start, it is given to Kept.
 type Keep struct{ KeptSale }
+
+// Offered is news that this relay has first given out a bid's header, at a network time before its block was signed.
+type Offered struct {
+	Bid *auction.Bid
+	At  time.Duration
+}
 
 // Followed is news of how an attempt at a block on the chain went.
 type Followed struct {

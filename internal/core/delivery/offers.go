@@ -51,6 +51,7 @@ func (d *Deliverer) accountOf(bid auction.Ref) *account {
 func (d *Deliverer) Served(bid *auction.Bid) {
 	if a := d.accountOf(bid.Ref()); !d.isSigned(bid.Ref()) && !slices.Contains(a.served, bid.ID) {
 		a.served = append(a.served, bid.ID)
+		d.Emit(Offered{Bid: bid, At: d.NetworkTime})
 	}
 }
 

@@ -18,6 +18,8 @@ import (
 // Sale is what a relay has found out about a published block.
 type Sale struct {
 	Bid *auction.Bid
+	// Root is the signed block's.
+	Root auction.Hash
 	// Value is what the proposer signed if Sure is set, and otherwise a guess.
 	Value auction.Value
 	Sure  bool

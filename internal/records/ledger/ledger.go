@@ -70,6 +70,7 @@ type Ledger struct {
 	refused atomic.Uint64
 
 	unsaved unsaved
+	parts   parts
 	recording
 }
 

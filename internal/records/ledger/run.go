@@ -14,5 +14,6 @@ func (l *Ledger) Run(ctx context.Context) {
 	defer syncing.Wait()
 	syncing.Go(func() { l.delivered.Run(ctx) })
 	syncing.Go(func() { l.keepSaving(ctx) })
+	syncing.Go(func() { l.keepNotingParts(ctx) })
 	l.keepRecords(ctx)
 }

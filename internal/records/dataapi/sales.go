@@ -1,0 +1,94 @@
+package dataapi
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/records/ledger"
+	"github.com/tollgate-relay/tollgate/internal/web"
+)
+
+// Sales reads what a slot's record says of its sale.
+type Sales interface {
+	Dealings(context.Context, auction.Slot) (ledger.Dealings, error)
+}
+
+type slotSales struct {
+	Delivered []saleRow  `json:"delivered"`
+	Offered   []offerRow `json:"offered"`
+}
+
+type saleRow struct {
+	deliveredRow
+	// The first three are absent if an earlier release recorded the block, or the slot's record has expired.
+	BlockRoot   string   `json:"beacon_block_root,omitempty"`
+	PaidFrom    string   `json:"paid_from,omitempty"`
+	Payee       string   `json:"block_payee,omitempty"`
+	TakenBy     []string `json:"taken_by"`
+	ServedBy    []string `json:"served_by"`
+	PublishedBy []string `json:"published_by"`
+}
+
+type offerRow struct {
+	Relay       string `json:"relay"`
+	BlockHash   string `json:"block_hash"`
+	Value       string `json:"value"`
+	TimestampMs int64  `json:"timestamp_ms,string"`
+}
+
+// RouteSales adds the endpoint that says what was offered and sold in a slot, and by which relays.
+func RouteSales(mux *web.Mux, sales Sales, nameOf func(roster.RelayID) string) {
+	mux.RoutePublic("/relay/v1/data/slot_sales", func(w http.ResponseWriter, r *http.Request) error {
+		p := readParameters(r.URL.RawQuery)
+		slot := optional(p, "slot", parseNumber)
+		if err := p.finish(); err != nil {
+			return err
+		} else if slot == nil {
+			return auction.Refuse(auction.Malformed, "give the slot's number as slot")
+		}
+		dealings, err := sales.Dealings(r.Context(), auction.Slot(*slot))
+		if err != nil {
+			return err
+		}
+		if err := web.Pay(r, time.Duration(len(dealings.Offered))*rowCost); err != nil {
+			return err
+		}
+		return web.WriteJSON(w, asSales(dealings, nameOf))
+	})
+}
+
+func asSales(d ledger.Dealings, nameOf func(roster.RelayID) string) slotSales {
+	shown := slotSales{Delivered: []saleRow{}, Offered: []offerRow{}}
+	for _, p := range d.Offered {
+		shown.Offered = append(shown.Offered, offerRow{nameOf(p.By), p.BlockHash.String(), p.Value.String(), p.AtMs})
+	}
+	for _, row := range d.Sold {
+		// If the value is unknown, a relay's part in any of the block's bids may have been its part in the sale.
+		relaysIn := func(parts []ledger.Part, anyValue bool) []string {
+			names := []string{}
+			for _, p := range parts {
+				if p.BlockHash == row.Rank.BlockHash && (anyValue || p.Value == row.Rank.Value) && !slices.Contains(names, nameOf(p.By)) {
+					names = append(names, nameOf(p.By))
+				}
+			}
+			return names
+		}
+		sale := saleRow{
+			deliveredRow: asDelivered(row),
+			TakenBy:      relaysIn(d.Entered, row.IsInferred()), ServedBy: relaysIn(d.Offered, row.IsInferred()), PublishedBy: relaysIn(d.Published, true),
+		}
+		for _, p := range d.Payments {
+			if p.BlockHash == row.Rank.BlockHash && p.Value == row.Rank.Value {
+				if sale.BlockRoot, sale.Payee, sale.PaidFrom = p.Root.String(), p.Payee.String(), "block"; p.FromStake {
+					sale.PaidFrom = "stake"
+				}
+			}
+		}
+		shown.Delivered = append(shown.Delivered, sale)
+	}
+	return shown
+}
