@@ -169,7 +169,7 @@ func (d *Deliverer) advanceBlock(b *block) (finished bool) {
 		case refusal != nil:
 			d.Refuse(r.id, refusal)
 		case p.done && (!r.reveal || d.Due(r.revealAt(p.doneAt))):
-			d.Emit(host.Answer{Request: r.id, Bid: b.fetch.bid, Unexecuted: !d.claimOf(b.turn()).isImported(b.Root)})
+			d.Emit(host.Answer{Request: r.id, Bid: b.fetch.bid})
 		case !p.done && d.Due(r.giveUpAt):
 			d.Refuse(r.id, d.whyUndelivered(b))
 		default:

@@ -101,7 +101,7 @@ func TestAPublishedBlockIsAnsweredAtOnceAndRecordedOnlyOnceImported(t *testing.T
 	job := b.claimAndFetch(bidOf(1))
 	b.step(func() { b.Published(job, auction.Relayed, "") })
 	b.runFor(slotDuration + time.Second)
-	require.Equal(t, []host.Answer{{Request: 1, Bid: bidOf(1), Unexecuted: true}}, emitted[host.Answer](b))
+	require.Equal(t, []host.Answer{{Request: 1, Bid: bidOf(1)}}, emitted[host.Answer](b))
 	require.Empty(t, emitted[Delivered](b))
 
 	asked := emitted[Examine](b)[0]

@@ -21,8 +21,6 @@ type Answer struct {
 	Request RequestID
 	Bid     *auction.Bid
 	Refusal *auction.Refusal
-	// Unexecuted is set if a delivered bid is public, and no beacon node is yet known to have imported it.
-	Unexecuted bool
 }
 
 // Send is a message for other relays, on a best-effort basis.
