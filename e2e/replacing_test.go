@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -31,8 +33,10 @@ func TestABuilderLowersItsBidThroughAnotherGateway(t *testing.T) {
 	served := n.header(t, euWest, parent)
 	require.Equal(t, high.Trace.BlockHash, served.BlockHash())
 
+	loweredAt := time.Now()
 	send(far, 2, low).requireRefusal(t, auction.Stored)
 	time.Sleep(settleTime)
+	goneAt := time.Now()
 	require.Equal(t, low.Trace.BlockHash, n.header(t, euWest, parent).BlockHash())
 	require.Eventually(t, func() bool { return shown(low) }, patience, 10*time.Millisecond)
 	send(near, 1, high).requireRefusal(t, auction.StaleSequence)
@@ -41,6 +45,24 @@ func TestABuilderLowersItsBidThroughAnotherGateway(t *testing.T) {
 	time.Sleep(settleTime)
 	require.Equal(t, floor, n.header(t, tokyo, parent).BlockHash())
 	n.propose(t, usWest, parent, served)
+
+	var replaced map[string]int64
+	require.Eventually(t, func() bool {
+		var rows []struct {
+			Block      string `json:"block_hash"`
+			ReplacedMs int64  `json:"replaced_ms,string"`
+		}
+		_ = json.Unmarshal(n.call(t, euWest, fmt.Sprint(receivedPath, "?slot=", parent.Attributes.Slot), "", nil).body, &rows) // or it is asked again
+		replaced = map[string]int64{}
+		for _, row := range rows {
+			replaced[row.Block] = row.ReplacedMs
+		}
+		return replaced[high.Trace.BlockHash.String()] != 0
+	}, longPatience, 250*time.Millisecond)
+	require.WithinRange(t, time.UnixMilli(replaced[high.Trace.BlockHash.String()]), loweredAt, goneAt)
+	require.WithinRange(t, time.UnixMilli(replaced[low.Trace.BlockHash.String()]), goneAt, time.Now())
+	require.Contains(t, replaced, floor.String())
+	require.Zero(t, replaced[floor.String()])
 }
 
 func TestAReplayLowersNothingAndABlockedBuildersBidMakesWay(t *testing.T) {

@@ -9,6 +9,8 @@ Missing news can only make the time later, or leave it out. Relays' facts merge 
 |---|---|---|
 | Which time? | When relays could first pass the bid over, which is what an audit of a sale needs | When it was last served, which no relay knows. When the later offer came, which only its entry relay knows |
 | Who says? | Every relay works it out from its lanes, as the slot ends | The entry relay, which may have died |
+| Who writes it down? | The voters in turn, 300 ms apart. Each reads the slot's facts, and adds only what they lack | Every relay, which would store each fate a thousand times |
+| How does a row get it? | Each voter adds what its own copy has, and the asker merges them | A read from a quorum for each slot of the answer |
 | A bid that is sent again? | Its last sequence counts, and a firm sending counts over all | The first, which would call a standing bid replaced |
 | By a bid or by a cut? | Not stated | A cut is only how a relay stands in for an offer that it has not stored, so builders and pools could not read anything into it |
 

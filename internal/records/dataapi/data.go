@@ -72,7 +72,8 @@ type receivedRow struct {
 	Timestamp   int64 `json:"timestamp,string"`
 	TimestampMs int64 `json:"timestamp_ms,string"`
 	// Optimistic is always false: no bid is listed before it is validated.
-	Optimistic bool `json:"optimistic_submission"`
+	Optimistic bool  `json:"optimistic_submission"`
+	ReplacedMs int64 `json:"replaced_ms,string,omitempty"`
 }
 
 func asDelivered(row ledger.Row) deliveredRow {
@@ -89,7 +90,7 @@ func asDelivered(row ledger.Row) deliveredRow {
 }
 
 func asReceived(row ledger.Row) receivedRow {
-	return receivedRow{deliveredRow: asDelivered(row), Timestamp: row.ReceivedMs / 1000, TimestampMs: row.ReceivedMs}
+	return receivedRow{deliveredRow: asDelivered(row), Timestamp: row.ReceivedMs / 1000, TimestampMs: row.ReceivedMs, ReplacedMs: row.Fate.ReplacedAt.Milliseconds()}
 }
 
 // listing returns the handler for one of the ledger's lists.

@@ -143,7 +143,7 @@ func (l *Ledger) Record(ctx context.Context, slot auction.Slot) (Record, error) 
 }
 
 // Facts is Record without the bids. An expired slot has none.
-func (l *Ledger) Facts(ctx context.Context, slot auction.Slot) (facts []Fact, _ error) {
+func (l *Ledger) Facts(ctx context.Context, slot auction.Slot) ([]Fact, error) {
 	view, err := l.book.InForce()
 	if err != nil {
 		return nil, errIncomplete
@@ -160,20 +160,26 @@ func (l *Ledger) Facts(ctx context.Context, slot auction.Slot) (facts []Fact, _ 
 	if err != nil {
 		return nil, errIncomplete
 	}
-	var all sheet
+	var sheets [][]byte
 	for _, r := range replies {
-		for _, record := range r.Sheets {
-			s, _ := decodeSheet(record)
-			for _, e := range slices.DeleteFunc(s.entries, func(e entry) bool { return len(e.name) == 0 }) {
-				all.entries = append(all.entries, entry{name: slices.Concat(bigEndian(uint64(s.author)), e.name)})
-			}
+		sheets = append(sheets, r.Sheets...)
+	}
+	return factsIn(sheets), nil
+}
+
+func factsIn(sheets [][]byte) (facts []Fact) {
+	var all sheet
+	for _, record := range sheets {
+		s, _ := decodeSheet(record)
+		for _, e := range slices.DeleteFunc(s.entries, func(e entry) bool { return len(e.name) == 0 }) {
+			all.entries = append(all.entries, entry{name: slices.Concat(bigEndian(uint64(s.author)), e.name)})
 		}
 	}
 	all.tidy()
 	for _, e := range all.entries {
 		facts = append(facts, Fact{FactKind(e.name[8]), roster.RelayID(slotIn(e.name)), e.name[9:]}) //nolint:gosec // it was one
 	}
-	return facts, nil
+	return facts
 }
 
 func (l *Ledger) handleFacts(_ context.Context, _ roster.RelayID, r factsRequest) (own factsReply, err error) {

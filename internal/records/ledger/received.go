@@ -60,7 +60,8 @@ func (l *Ledger) received(q Query) (rows []Row, h holding, _ error) {
 			h.LostBelow = max(h.LostBelow, h.PartialBelow)
 		}
 	}
-	return merge(q, slices.Concat(recorded, old, newTo(slices.Concat(recorded, old), rows))), h, nil
+	rows = merge(q, slices.Concat(recorded, old, newTo(slices.Concat(recorded, old), rows)))
+	return rows, h, l.book.addFates(rows)
 }
 
 // newTo returns the rows that add a bid or an earlier time to some others. A row that is stored thus stays as its release wrote it.

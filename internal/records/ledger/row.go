@@ -29,6 +29,8 @@ type Row struct {
 	// ReceivedMs is when a holder first stored the bid, in Unix milliseconds.
 	// For a delivered block it is one of the marks.
 	ReceivedMs int64
+	// Fate is that of a received bid, from its slot's facts. It is not stored with the row, and its time counts from the Unix epoch.
+	Fate auction.Fate
 }
 
 func rowOf(bid *auction.Bid) (Row, error) {
@@ -66,7 +68,7 @@ func (r *Row) encode() []byte {
 func decodeRow(encoded []byte) (Row, error) {
 	var r storedRow
 	err := cbor.Unmarshal(encoded, &r)
-	return Row{r.ID, auction.Key(r.Key), r.Rank.Rank(), r.Proposer, r.FeeRecipient, r.GasLimit, r.GasUsed, r.BlockNumber, r.NumTx, r.ReceivedMs}, err
+	return Row{r.ID, auction.Key(r.Key), r.Rank.Rank(), r.Proposer, r.FeeRecipient, r.GasLimit, r.GasUsed, r.BlockNumber, r.NumTx, r.ReceivedMs, auction.Fate{}}, err
 }
 
 // place returns bytes that sort as the row does, by value or else by slot.
@@ -95,9 +97,12 @@ func merge(q Query, rows []Row) []Row {
 		if q.Kind == Delivered {
 			order = compareTruth(&row, &held)
 		}
+		fate := row.Fate.Merge(held.Fate)
 		if !seen || cmp.Or(order, row.ID.Compare(held.ID), bytes.Compare(row.FeeRecipient[:], held.FeeRecipient[:])) < 0 {
-			kept[name] = row
+			held = row
 		}
+		held.Fate = fate
+		kept[name] = held
 	}
 	merged := slices.Collect(maps.Values(kept))
 	byValue := q.Order != NewestFirst
