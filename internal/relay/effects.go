@@ -1,12 +1,14 @@
 package relay
 
 import (
+	"context"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/collateral"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/lanes"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/notices"
 	"github.com/tollgate-relay/tollgate/internal/core/peers"
@@ -94,6 +96,8 @@ func (r *Relay) perform(effect host.Effect) {
 			go r.repairer.Yield(timetable.BurstPause)
 			r.registry.Yield(timetable.BurstPause)
 		}
+	case lanes.Fates:
+		go r.ledger.NoteFates(context.Background(), e.Slot, r.network.GenesisTime, e.Bids)
 	case headers.Waited:
 		r.metrics.WaitedForProof(e.For, e.Proved)
 	case headers.Leading:
