@@ -697,6 +697,7 @@ These await a second reader.
 | `P7-replaced` also holds a final refusal to ending higher bids. `P7-stands` takes no refused raise as an excuse | Stricter |
 | A quarter of the replacements in seeds with replaceable bids are refused unread | New traffic, so those seeds play differently |
 | E21's two tests are plain | It is fixed |
+| `TestABuilderLowersItsBidThroughAnotherGateway` goes on to read `replaced_ms` | Stricter |
 | `core/trust`'s forfeits with no cause stand for earlier releases', and others are given a cause. `TestABidIsRunOnceWhereverItEnters` also checks that | Their assertions are otherwise the same |
 
 ## Tests changed for one protocol

@@ -15,3 +15,7 @@ Missing news can only make the time later, or leave it out. Relays' facts merge 
 | By a bid or by a cut? | Not stated | A cut is only how a relay stands in for an offer that it has not stored, so builders and pools could not read anything into it |
 
 The simulator's `true-fate` fails if a builder had sent nothing later by the stated time, and was not blocked.
+
+**On running relays.** In one run of five, a builder lowered its bid twice, and both of its entry relays were killed before the slot. Both rows had their time, the first 136 ms after the lower bid was sent. The firm bid's row had none.
+
+**Limits.** If every voter restarts during a slot, checkpoints bring back only each lane's top, so earlier bids get no time. A query over many slots reads each one's facts, which has not been measured.
