@@ -18,9 +18,16 @@ type damage struct {
 	// The slots from first to last have lost bids since they were last taken, if found is set.
 	first, last auction.Slot
 	found       bool
-	// times counts this run's finds, and newest is the last slot of any.
-	times  uint64
-	newest auction.Slot
+	losses      Losses
+}
+
+// Losses is what may have gone from the disk since it was opened.
+type Losses struct {
+	// Times counts the finds of damage, which all lie in the slots from First to Last.
+	Times       uint64
+	First, Last auction.Slot
+	// Unbounded is set if a refill may also be for others, since the folder was in doubt or has abandoned bids.
+	Unbounded bool
 }
 
 // Damaged receives a value after bids have been dropped as corrupt, or found unreadable.
@@ -36,12 +43,20 @@ func (s *Store) TakeDamage() (first, last auction.Slot, found bool) {
 	return d.first, d.last, found
 }
 
-// Losses returns how often damage has been found since Open, and the last slot that any of it may concern.
-func (s *Store) Losses() (times uint64, newest auction.Slot) {
+// Losses returns them as of now.
+func (s *Store) Losses() Losses {
 	d := &s.damage
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.times, d.newest
+	return d.losses
+}
+
+// Doubt says that the disk may lack any bid that it once had.
+func (s *Store) Doubt() {
+	d := &s.damage
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.losses.Unbounded = true
 }
 
 func (s *Store) noteDamage(first, last auction.Slot) {
@@ -52,7 +67,10 @@ func (s *Store) noteDamage(first, last auction.Slot) {
 		first, last = min(first, d.first), max(last, d.last)
 	}
 	d.first, d.last, d.found = first, last, true
-	d.times, d.newest = d.times+1, max(d.newest, last)
+	if d.losses.Times++; d.losses.Times == 1 || first < d.losses.First {
+		d.losses.First = first
+	}
+	d.losses.Last = max(d.losses.Last, last)
 	s.damaged.Raise()
 }
 

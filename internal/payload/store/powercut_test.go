@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,13 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
 )
 
-func TestAPowerCutDuringAPutIsNotTakenForALoss(t *testing.T) {
-	var breach error
+// The disk is then just as if the record had been stored and damaged, which TestALossJustAfterACrashIsNoticed must notice.
+func TestAPowerCutDuringAPutPutsOnlyItsSlotInDoubt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var armed atomic.Bool
 		var crashed atomic.Pointer[vfs.MemFS]
@@ -34,9 +32,6 @@ func TestAPowerCutDuringAPutIsNotTakenForALoss(t *testing.T) {
 		armed.Store(true)
 		put(t, s, storetest.NewBuilder(1).Block(7))
 		require.NotNil(t, crashed.Load())
-		if storetest.Open(t, store.Options{FS: crashed.Load()}).WholeFrom() != 0 {
-			breach = errors.New("the folder doubts itself, though it has every bid that it had stored")
-		}
+		require.Equal(t, store.Losses{Times: 1, First: 7, Last: 7}, storetest.Open(t, store.Options{FS: crashed.Load()}).Losses())
 	})
-	knownbug.Expect(t, "A34", breach)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 var hasEndsKey = []byte{bookmarkPrefix, byte(hasEnds)}
@@ -19,6 +20,10 @@ var hasEndsKey = []byte{bookmarkPrefix, byte(hasEnds)}
 func (s *Store) recover(db *pebble.DB) error {
 	s.log.abandon()
 	names, err := s.files.List(s.files.openDir())
+	if err != nil {
+		return err
+	}
+	synced, known, err := s.ends.load(s.files)
 	if err != nil {
 		return err
 	}
@@ -33,7 +38,7 @@ func (s *Store) recover(db *pebble.DB) error {
 		}
 		replayed = append(replayed, p)
 	}
-	if err := s.checkEnds(db, replayed); err != nil {
+	if err := s.checkEnds(db, replayed, synced, known); err != nil {
 		return err
 	}
 	s.unsealed = replayed
@@ -42,13 +47,10 @@ func (s *Store) recover(db *pebble.DB) error {
 }
 
 // checkEnds notes a loss unless each open pack has been indexed as far as it was synced.
-func (s *Store) checkEnds(db *pebble.DB, replayed []*pack) error {
+func (s *Store) checkEnds(db *pebble.DB, replayed []*pack, synced map[uint64]uint32, known bool) (err error) {
 	expected, _ := kv.Get(db, hasEndsKey) // the index reports its own damage
-	synced, known, err := s.ends.load(s.files)
-	if err != nil {
-		return err
-	} else if !known && expected != nil {
-		err = s.noteLoss(endsName)
+	if !known && expected != nil {
+		err = s.noteLoss(endsName, 0, math.MaxUint64)
 	}
 	found := map[uint64]uint32{}
 	for _, p := range replayed {
@@ -56,7 +58,7 @@ func (s *Store) checkEnds(db *pebble.DB, replayed []*pack) error {
 	}
 	for id, end := range synced {
 		if size, open := found[id]; size < end && (open || !s.files.hasSealed(id, end)) {
-			err = errors.Join(err, s.noteLoss(fmt.Sprintf(openName, id)))
+			err = errors.Join(err, s.noteShortPack(id))
 		}
 	}
 	if err == nil {
@@ -95,7 +97,7 @@ func (s *Store) replay(db *pebble.DB, p *pack) error {
 			}
 		}
 		if hasEntryFrom(file, p) {
-			if err := s.noteLoss(fmt.Sprintf(openName, p.id)); err != nil {
+			if err := s.noteShortPack(p.id); err != nil {
 				return err
 			}
 		}
@@ -118,9 +120,14 @@ func hasEntryFrom(file vfs.File, p *pack) bool {
 	return false
 }
 
-func (s *Store) noteLoss(file string) error {
+func (s *Store) noteShortPack(id uint64) error {
+	first, last := s.ends.slotsOf(id)
+	return s.noteLoss(fmt.Sprintf(openName, id), first, last)
+}
+
+func (s *Store) noteLoss(file string, first, last auction.Slot) error {
 	s.logger.Warn("this folder may lack its newest bids; any are to be restored from other relays", "file", file)
-	s.noteDamage(0, math.MaxUint64)
+	s.noteDamage(first, last)
 	return s.SetWholeFrom(refilling)
 }
 

@@ -156,6 +156,9 @@ func (s *Store) prepare(options Options) error {
 		_ = s.SetWholeFrom(refilling) // Abandon tries both again, and reports what is left
 		_ = s.files.makeRoom(options.KeepFrom)
 	}
+	if s.WholeFrom() == refilling {
+		s.Doubt()
+	}
 	return s.files.layOut(options.Network, names)
 }
 

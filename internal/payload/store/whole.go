@@ -69,6 +69,7 @@ func (s *Store) Abandon(before auction.Slot) error {
 	if before <= s.KeepsFrom() {
 		return nil
 	}
+	s.Doubt()
 	_ = s.SetWholeFrom(refilling) // even that may need the room
 	return errors.Join(s.DeleteBefore(before), s.SetWholeFrom(refilling))
 }

@@ -21,10 +21,10 @@ type holding struct {
 
 	// The rest is of its stored bids, which answer for other slots.
 
-	// Before PartialBelow it may lack bids that it should hold under the newest roster, and before LostBelow some that it once held.
-	PartialBelow, LostBelow auction.Slot
-	// Unread had too many bids for one query. Unsure may have had bids that have expired.
-	Unread, Unsure spans
+	// Before PartialBelow it may lack bids that it should hold under the newest roster.
+	PartialBelow auction.Slot
+	// In Lost it may lack some that it once held, and in Unsure some that have expired. Unread had too many for one query.
+	Lost, Unsure, Unread spans
 	// Tenures are what an earlier release knew of expired bids' rows.
 	Tenures []tenure
 	// Forgetful is set if it may have forgotten a later roster.
@@ -49,7 +49,7 @@ func (l *Ledger) holdingAsVoter() holding {
 	}
 }
 
-func (h *holding) isPartial(slot auction.Slot) bool { return slot < max(h.PartialBelow, h.LostBelow) }
+func (h *holding) isPartial(slot auction.Slot) bool { return slot < h.PartialBelow || h.Lost.has(slot) }
 
 // coverage says of which slots some voters' answers have every acknowledged bid. It has no clock, lock or I/O.
 type coverage struct {
@@ -121,7 +121,7 @@ func (c *coverage) verdict(slot auction.Slot) error {
 func (c *coverage) meetsHolders(slot auction.Slot) bool {
 	members := c.rosterOf(slot)
 	silent := func(id roster.RelayID) bool { return !c.answered(id) || c.heard[id].Unread.has(slot) }
-	lost := func(id roster.RelayID) bool { return slot < c.heard[id].LostBelow }
+	lost := func(id roster.RelayID) bool { return c.heard[id].Lost.has(slot) }
 	whole := func(id roster.RelayID) bool {
 		h := c.heard[id]
 		return !silent(id) && !lost(id) && (c.hasTwoRosters() && (!h.Undrained || slot >= c.view.From) || !h.isPartial(slot))
@@ -172,8 +172,8 @@ func (c *coverage) mayMend(id roster.RelayID, slot auction.Slot) bool {
 func (c *coverage) parts(slots span) (parts []span) {
 	cuts := []auction.Slot{slots.End, c.view.From, c.marks().Horizon}
 	for _, h := range c.heard {
-		cuts = append(cuts, h.PartialBelow, h.LostBelow)
-		for _, s := range slices.Concat(h.Closed, h.Whole, h.Unread, h.Unsure) {
+		cuts = append(cuts, h.PartialBelow)
+		for _, s := range slices.Concat(h.Closed, h.Whole, h.Lost, h.Unread, h.Unsure) {
 			cuts = append(cuts, s.First, s.End)
 		}
 		for _, t := range h.Tenures {

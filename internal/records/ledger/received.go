@@ -29,7 +29,7 @@ var repairedKey = []byte("REPAIRED")
 // received returns this relay's rows for a query, and what they prove. What only grows is read before the rows, and what may be lost after.
 func (l *Ledger) received(q Query) (rows []Row, h holding, _ error) {
 	round, earlier, hadAll := l.book.Round(), l.earlier.Load(), l.hasAllBids()
-	lostBefore := l.lostBelow()
+	lostBefore := l.lostSlots()
 	closed, whole, err := l.book.contents()
 	if err != nil {
 		return nil, h, err
@@ -54,10 +54,10 @@ func (l *Ledger) received(q Query) (rows []Row, h holding, _ error) {
 		return l.received(q)
 	}
 	h.Unsure, h.Tenures, h.Wish = l.unsureSlots(h.Marks), l.tenuresIn(q.slots(), earlier, h.Marks), l.wish()
-	if h.LostBelow = max(lostBefore, l.lostBelow()); !hadAll {
+	if h.Lost = spansOf(append(lostBefore, l.lostSlots()...)...); !hadAll {
 		h.PartialBelow = max(l.firstSlot, l.book.View().From)
 		if l.isRefilling() {
-			h.LostBelow = max(h.LostBelow, h.PartialBelow)
+			h.Lost = spansOf(append(h.Lost, span{0, h.PartialBelow})...)
 		}
 	}
 	rows = merge(q, slices.Concat(recorded, old, newTo(slices.Concat(recorded, old), rows)))
@@ -167,25 +167,29 @@ func (l *Ledger) isRefilling() bool { return l.config.Refilling != nil && l.conf
 type losses struct {
 	mu    sync.Mutex
 	times uint64
-	below auction.Slot
+	slots span
 }
 
-// lostBelow returns the slot before which the store may lack bids that it once had.
-func (l *Ledger) lostBelow() (below auction.Slot) {
+// lostSlots are those of which the store may lack bids that it once had, until it is repaired.
+func (l *Ledger) lostSlots() spans {
 	disk, seen := l.config.Store, &l.losses
 	seen.mu.Lock()
 	defer seen.mu.Unlock()
-	if times, newest := disk.Losses(); times != seen.times {
-		seen.times, seen.below = times, min(newest, l.config.Closed()+openSlots-1)+1
+	refilling, found := disk.WholeFrom() == repair.Refilling, disk.Losses()
+	if found.Times != seen.times {
+		seen.times, seen.slots = found.Times, span{found.First, min(found.Last, l.config.Closed()+openSlots-1) + 1}
 	}
-	if seen.below > 0 && l.isRepaired() {
-		seen.below = 0
+	if !seen.slots.isEmpty() && l.isRepaired() {
+		seen.slots = span{}
 	}
-	if disk.WholeFrom() == repair.Refilling {
-		return max(seen.below, l.firstSlot, disk.VouchesFrom())
+	if refilling && !isBounded(found) {
+		return spansOf(seen.slots, span{0, max(l.firstSlot, disk.VouchesFrom())})
 	}
-	return seen.below
+	return spansOf(seen.slots)
 }
+
+// isBounded reports whether the store knows the slots that a refill is for, as after a power cut during a write.
+func isBounded(found store.Losses) bool { return found.Times > 0 && !found.Unbounded }
 
 // unsureSlots are those whose bids this store may lack for good, however well it has been repaired.
 func (l *Ledger) unsureSlots(m marks) spans {
@@ -198,8 +202,12 @@ func (l *Ledger) unsureSlots(m marks) spans {
 	}
 	// If every folder is new or a backup, nobody remembers a deletion. Slots since the backup must not pass for empty.
 	var unseen span
+	found := disk.Losses()
 	if l.config.KeepFrom != nil && (wholeFrom != l.config.FoundWholeFrom || wholeFrom == repair.Refilling) {
 		unseen = span{l.seenBelow, l.config.KeepFrom(min(wholeFrom, l.config.Closed()))}
+		if isBounded(found) {
+			unseen = unseen.within(span{found.First, min(found.Last, lastSlot-1) + 1})
+		}
 	}
 	return spansOf(span{0, gone}, unseen)
 }
