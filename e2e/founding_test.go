@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -63,4 +65,33 @@ func TestEmptyDisksOnAnOldFileFoundNothingWithoutTheCommand(t *testing.T) {
 	for range 2 {
 		assert.Contains(t, refused("relay"), "may have the last copies")
 	}
+}
+
+// The voter was down as its seat moved, and the others have since lost their disks. Only its follower knows who voted last.
+func TestNoNetworkIsFoundedAgainOverAFollowerThatVotedLast(t *testing.T) {
+	const follower = 1
+	n := startNetwork(t, "chain.slot_length=2s", "network.relays_per_region=2", "network.regions=['us-east','us-west','eu-west']", "relay.replace_after=4s")
+	n.breakNow(t, scenario.Kill, "us-east-1")
+	n.awaitStatus(t, follower, func(s status.Status) bool { return s.Voter })
+	startFollower := n.breakNow(t, scenario.Kill, "us-east-2")
+	startOthers := n.breakNow(t, scenario.Wipe, "us-west", "eu-west")
+
+	sh := &shell{t: t, dir: filepath.Join(n.Dir, "us-east-1"), temp: t.TempDir()}
+	sh.write("../roster.toml", sh.run("roster refound --from ../roster.toml"))
+	for _, name := range []string{"us-east-1", "us-east-2"} {
+		require.NoError(t, os.Remove(filepath.Join(n.Dir, name, "data", "rosters.json")))
+	}
+	require.NoError(t, startOthers())
+	var log bytes.Buffer
+	voter := sh.command("relay", "--config", "relay.toml")
+	voter.Stdout, voter.Stderr = &log, &log
+	require.NoError(t, voter.Start())
+	t.Cleanup(func() { _ = voter.Process.Kill() })
+	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Ready || strings.Contains(s.Roster.Note, "1 have not, such as us-east-2") })
+	time.Sleep(3 * n.eth.SlotDuration)
+	require.Equal(t, http.StatusServiceUnavailable, n.call(t, usEast, "/relay/v1/data/bidtraces/builder_blocks_received?slot=1", jsonType, nil).status)
+
+	require.NoError(t, startFollower())
+	require.Error(t, voter.Wait())
+	assert.Contains(t, log.String(), "us-east-2 may have the last copies")
 }

@@ -91,6 +91,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.handleMessages()
 
 	r.calls = rpc.New(r.transport)
+	askPast.Handle(r.calls, r.tellPast)
 	err = patiently(func() (err error) {
 		r.registry, err = registry.New(registry.Config{
 			Dir: filepath.Join(settings.DataDir, "registrations"), Self: self, Roster: members, Network: r.network,

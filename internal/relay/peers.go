@@ -22,7 +22,9 @@ func (r *Relay) handleMessages() {
 }
 
 func (r *Relay) transmit(to roster.RelayID, data []byte, redundant bool) {
-	if redundant {
+	if r.refounding.unheard.Load() != nil {
+		return
+	} else if redundant {
 		r.transport.SendUrgent(to, transport.Protocol, data)
 	} else {
 		r.transport.Send(to, transport.Protocol, data)
@@ -30,7 +32,9 @@ func (r *Relay) transmit(to roster.RelayID, data []byte, redundant bool) {
 }
 
 func (r *Relay) receive(from roster.RelayID, m message.Message) {
-	r.driver.post(node.Received{From: from, Message: m})
+	if r.refounding.unheard.Load() == nil {
+		r.driver.post(node.Received{From: from, Message: m})
+	}
 }
 
 // arrived takes a message that travelled with a payload, once all of that is here.

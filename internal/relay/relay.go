@@ -75,7 +75,8 @@ type Relay struct {
 	// started is set once the parts below are built.
 	started atomic.Bool
 	// putBack is set from when a peer shows that the data folder is an old one, until all its parts know.
-	putBack atomic.Bool
+	putBack    atomic.Bool
+	refounding refounding
 
 	beacon      *beacon.Client
 	simulator   *blocksim.Simulator
@@ -169,6 +170,7 @@ func (r *Relay) run(ctx context.Context) error {
 	group.Go(func() error { defer stopBackground(); return r.servePublic(failed) })
 	group.Go(func() error { return r.transport.Run(background) })
 	group.Go(func() error { return r.awaitCorrection(failed) })
+	group.Go(func() error { return r.hearFollowers(failed) })
 	for _, loop := range r.loops() {
 		group.Go(func() error { loop(background); return nil })
 	}

@@ -79,19 +79,9 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 	r.tables.SetRecovering(true)
 	r.rosters.Store(directory.New(r.setup.Self, epochs.List(), r.rosterFile.Load()))
 	r.shareTables(epochs.List())
+	r.refounding.over.Store(!viewOf(r.setup.Self, epochs.List()).Proposed)
 	r.passOnHandover(epochs)
 	return epochs, intact, nil
-}
-
-// checkFounding keeps a voter, and so its network, from starting on a first roster that would deny what the last network confirmed.
-func (r *Relay) checkFounding(last datadir.Voted) error {
-	installed := r.rosterFile.Load()
-	if last.Seats == nil || !r.setup.Self.Voter || installed.Replaces != 0 || installed.Network() == last.Network {
-		return nil
-	} else if err := installed.CheckSurvivors(last.Seats); err != nil {
-		return fmt.Errorf("%s: %w; if its disk is lost, or it had stopped voting, delete voter.json here", r.setup.Relay.Roster, err)
-	}
-	return nil
 }
 
 func (r *Relay) rostersChanged(epochs []membership.Epoch) {
@@ -104,6 +94,7 @@ func (r *Relay) rostersChanged(epochs []membership.Epoch) {
 		}
 	}
 	r.shareTables(epochs)
+	r.refounding.over.Store(!viewOf(r.setup.Self, epochs).Proposed)
 	r.rosters.Store(held)
 }
 
@@ -168,7 +159,9 @@ func (r *Relay) saveRosters(records []membership.Record) {
 func (r *Relay) rosterProgress() (progress membership.Progress) {
 	silent := r.repairer.WaitsFor()
 	r.driver.inspect(func(l *membership.Epochs, now node.Time) { progress = l.Progress(now, silent...) })
-	if note := r.refillNote(); note != "" && !strings.Contains(progress.Note, "tollgate recover") {
+	if note := r.refoundingNote(); note != "" {
+		progress.Note = note
+	} else if note := r.refillNote(); note != "" && !strings.Contains(progress.Note, "tollgate recover") {
 		progress.Note = strings.TrimSuffix(note+"; "+progress.Note, "; ")
 	}
 	return progress

@@ -187,6 +187,10 @@ func TestMutantsAreCaught(t *testing.T) {
 			t.Parallel()
 			running <- struct{}{}
 			defer func() { <-running }()
+			if slices.Contains(recordMutants, m) {
+				m.huntOnDisks(ctx, t)
+				return
+			}
 			output, _ := m.hunt(ctx, t).Output()
 			require.NoError(t, ctx.Err(), "give the test a longer -timeout")
 			found := regexp.MustCompile(`(seed \d+:|VIOLATION of) ` + string(m.breaks) + `( at|:) .*`).Find(output)
@@ -207,6 +211,21 @@ func (m mutant) build(ctx context.Context, t *testing.T, command string, args ..
 	require.NoError(t, os.WriteFile(overlay, index, 0o600))
 	output, err := exec.CommandContext(ctx, "go", append([]string{command, "-overlay", overlay, "-ldflags=-s"}, args...)...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
+}
+
+// huntOnDisks requires that a test of the real ledger fails.
+func (m mutant) huntOnDisks(ctx context.Context, t *testing.T) {
+	t.Helper()
+	for _, tests := range []string{"../../records/ledger", "../aging"} {
+		program := filepath.Join(t.TempDir(), "tests")
+		m.build(ctx, t, "test", "-c", "-o", program, tests)
+		output, _ := exec.CommandContext(ctx, program, "-test.failfast").Output()
+		if found := regexp.MustCompile(`--- FAIL: \w+`).Find(output); found != nil {
+			t.Logf("%s", found)
+			return
+		}
+	}
+	t.Fatal("no test failed")
 }
 
 // hunt returns the command that looks for the mutant's violation.

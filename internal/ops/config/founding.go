@@ -73,11 +73,16 @@ func (c Change) SeatedAs(r *Roster, agreed *membership.File) Change {
 func (r *Roster) CheckSurvivors(last []membership.Seat) error {
 	for _, m := range r.Relays {
 		if !m.Voter && slices.ContainsFunc(last, func(seat membership.Seat) bool { return seat.IsOf(m.PeerKey) }) {
-			return fmt.Errorf("%s may have the last copies of bids and records: keep it as a voter, with one more if its region needs an odd number, "+
-				"and demote it once the new network has repaired them", m.Name)
+			return DemotedSurvivor(m.Name)
 		}
 	}
 	return nil
+}
+
+// DemotedSurvivor is CheckSurvivors' refusal.
+func DemotedSurvivor(name string) error {
+	return fmt.Errorf("%s may have the last copies of bids and records: keep it as a voter, with one more if its region needs an odd number, "+
+		"and demote it once the new network has repaired them", name)
 }
 
 // Network returns the network's full name. Relays talk, and start on a folder, only if they agree on it.

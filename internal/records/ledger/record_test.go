@@ -3,14 +3,20 @@ package ledger
 import (
 	"bytes"
 	"context"
+	"errors"
+	"io"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/payload/store"
+	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
 )
 
 func (l *Ledger) refill(ctx context.Context) {
@@ -183,6 +189,44 @@ func TestAVoterThatDoubtsItsBidsStillAnswersForRecordedSlots(t *testing.T) {
 	require.NoError(t, n.relays[0].config.Store.SetWholeFrom(repair.Refilling))
 	n.requireWhole()
 	n.requireRefused(auction.Unavailable, inSlot(closedSlot))
+}
+
+// This was A34.
+func TestAPowerCutDuringAWriteLeavesEveryOtherSlotListed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, disk := aging{newNetwork(t), t, 0}, vfs.NewCrashableMem()
+		r := n.relays[0]
+		r.config.Store = storetest.Open(t, store.Options{FS: disk})
+		require.True(t, r.hasAllBids())
+		n.bid(950, 0, 10, 0, 2)
+		n.bid(951, 0, 20, 0, 2)
+		crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+		loseOpenPackOf(t, crashed, n.bid(951, 0, 20))
+		r.config.Store = storetest.Open(t, store.Options{FS: crashed})
+		n.refilling[0].Store(true)
+		n.links.SetDown(true, 2)
+		n.record()
+		require.Equal(t, []int64{10}, n.find(Received, inSlot(950)))
+		require.Empty(t, n.find(Received, inSlot(952)))
+		n.requireRefused(auction.Unavailable, inSlot(951))
+		n.links.SetDown(false, 2)
+		require.Equal(t, []int64{20}, n.find(Received, inSlot(951)))
+	})
+}
+
+func loseOpenPackOf(t *testing.T, disk vfs.FS, bid *auction.Bid) {
+	dir := disk.PathJoin(storetest.Dir, "open")
+	names, err := disk.List(dir)
+	require.NoError(t, err)
+	for _, name := range names {
+		file, err := disk.Open(disk.PathJoin(dir, name))
+		require.NoError(t, err)
+		content, err := io.ReadAll(file)
+		require.NoError(t, errors.Join(err, file.Close()))
+		if bytes.Contains(content, bid.ID[:]) {
+			require.NoError(t, disk.Remove(disk.PathJoin(dir, name)))
+		}
+	}
 }
 
 func TestBidsThatAreDeletedBeforeTheirRecordLeaveNoShortList(t *testing.T) {
