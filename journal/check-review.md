@@ -743,3 +743,16 @@ These await a second reader. [sales.md](sales.md) has the design.
 | `TestASlotKeepsItsTermsAndItsListAtARelayThatHeardOnlyOfLaterOnes` | A signed filter must avoid both lists, and not only the second |
 | `terms_kept` and the audit's `P8-terms` | For signed terms, a list that stood as they were sent must bind too. Terms by token are judged as before |
 | `TestTermsAreKeptAmidFaults` | Each slot also has a withdrawal or a replay, so its seeds play other scripts. It checks that no token changes signed terms, and that a signed filter has exactly its two lists. All 14 mutants are caught, two by a story |
+
+## Slots' records
+
+| Test | Change |
+|---|---|
+| The ledger's `tenure_test.go`, `mend_test.go`, `missed_test.go` and `restored_test.go` | They drove the deleted rules. `record_test.go` has their faults against the record, and `earlier_test.go` their stored tenures. A slot is 410 one slot later. Two wipes after expiry must now leave the list whole, where they gave 410 |
+| `TestABidThatMovesDuringAQueryIsNotLeftOut` | Deleted with the second round of asking. A voter now has the record before it deletes, and one that deleted without it does not count |
+| `TestReceivedBidsMergeFromTheirHolders`, `TestASlotWithVeryManyBidsCanBeListed` | Only their set-up changed |
+| `TestRetentionRemovesReceivedRowsOnly` | Every voter deletes the slot, since one voter's retention now ends no record |
+| `TestAVoterThatWasAwayVouchesForNoSlotThatExpiredJustBeforeAWipe`, in `lab/aging` | The cut comes once the slot is recorded and before it is deleted. Voters that are cut off earlier never delete it |
+| `TestTracesOutlastTheBidsThatAreDeletedToLetARelayStart` (A31), `TestVotersThatWereRefilledBeforeTheirBackupsKeepTheTraces` (A32) | Plain tests, which require the whole list |
+| `TestAPowerCutDuringAPutIsNotTakenForALoss` (A34) | **Less strict:** its own slot stays in doubt. [The bug's page](bugs/a34-doubt-after-a-power-cut.md) says why |
+| `TestADemotedVotersBidsAreNotDenied` (X8) | Replaced by `TestNoNetworkIsFoundedAgainOverAFollowerThatVotedLast`, on running relays. The fix is at the founding, which the old rig lacked |

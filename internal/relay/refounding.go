@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
@@ -38,7 +39,6 @@ type past struct {
 type refounding struct {
 	// lastSeats is nil unless the folder comes from another network.
 	lastSeats []membership.Seat
-	over      atomic.Bool
 	// unheard has the followers that this voter waits for, and is nil if it waits for none.
 	unheard atomic.Pointer[[]config.Member]
 }
@@ -62,7 +62,9 @@ func (r *Relay) checkFounding(last datadir.Voted) error {
 
 func (r *Relay) tellPast(context.Context, roster.RelayID, struct{}) (past, error) {
 	voted := slices.ContainsFunc(r.refounding.lastSeats, func(seat membership.Seat) bool { return seat.IsOf(r.setup.Self.PeerKey) })
-	return past{voted, r.refounding.over.Load()}, nil
+	own := past{VotedLast: voted}
+	r.driver.inspect(func(epochs *membership.Epochs, _ node.Time) { own.Over = !epochs.IsDraft() })
+	return own, nil
 }
 
 // hearFollowers asks the voters too, since a folder may be restored into a network that has long been founded.

@@ -79,7 +79,6 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 	r.tables.SetRecovering(true)
 	r.rosters.Store(directory.New(r.setup.Self, epochs.List(), r.rosterFile.Load()))
 	r.shareTables(epochs.List())
-	r.refounding.over.Store(!viewOf(r.setup.Self, epochs.List()).Proposed)
 	r.passOnHandover(epochs)
 	return epochs, intact, nil
 }
@@ -94,7 +93,6 @@ func (r *Relay) rostersChanged(epochs []membership.Epoch) {
 		}
 	}
 	r.shareTables(epochs)
-	r.refounding.over.Store(!viewOf(r.setup.Self, epochs).Proposed)
 	r.rosters.Store(held)
 }
 

@@ -14,3 +14,6 @@ The tester's case passes with 400 MiB free.
 Keeping the tenure there was not built. The packs go before the index is open, so nothing shows whether a copy that repair had just brought lacked a row, and a short list could pass for a whole one.
 
 **Tests.** `TestTracesOutlastTheBidsThatFullDisksGiveUp` failed without the fix. `TestTracesOutlastTheBidsThatAreDeletedToLetARelayStart` is expected to fail.
+
+**Fixed** by [slots' records](../slot-records.md). A slot's proof is written seconds after it ends, so it no longer depends on how its bids are deleted, and the second test passes.
+A slot that was never closed is still 410 if most voters delete its bids in order to start. That takes an outage of every relay that outlasts `retention`, and concerns its last two slots.

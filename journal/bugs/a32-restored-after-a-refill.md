@@ -1,4 +1,4 @@
-# A32: restored voters vouch only for the bids that they stored first (open)
+# A32: restored voters vouch only for the bids that they stored first
 
 **Found** by an independent tester, a model, on three unchanged relays of c3ed6385. Two voters were wiped in turn, backed up, and restored once those bids had expired. 4 of 4 slots were 410, though a query by block number listed every row.
 
@@ -13,3 +13,6 @@
 | Vouch for the last closed slot | Its bids may still be on their way to the disk |
 
 **Test.** `TestVotersThatWereRefilledBeforeTheirBackupsKeepTheTraces` is expected to fail.
+
+**Fixed** by [slots' records](../slot-records.md), which a backup has with their proofs, and the test passes. `tollgate backup` waits for the slots that had closed.
+A slot that was still open at the backup is 410 once it has expired, if every copy of its record is gone. Slots that an earlier release had already left without proof stay 410, but their rows are now repaired.

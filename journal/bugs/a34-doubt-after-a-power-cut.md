@@ -13,3 +13,8 @@ Those guard [sales on slow disks](../one-sync.md), which matter more than lists,
 Doubting only that pack's slot was not built. A pack that has lost its first record names no slot, and the folder's mark of a refill has no range.
 
 **Test.** `TestAPowerCutDuringAPutIsNotTakenForALoss` is expected to fail.
+
+**Fixed, but for the slot that was being written.** Earlier slots have [records](../slot-records.md), which need no stored bid. The file of ends now names each pack's slot, so the doubt covers no other open slot either.
+
+That one slot is refused until the third region returns, as is a query by builder that reaches it. With one sync, a torn last record leaves the same bytes as an acknowledged one that was then damaged.
+So the old test and `TestALossJustAfterACrashIsNoticed` asked for opposite answers on one disk. It is now `TestAPowerCutDuringAPutPutsOnlyItsSlotInDoubt`, with `TestAPowerCutDuringAWriteLeavesEveryOtherSlotListed`.

@@ -18,3 +18,8 @@ Waiting for every follower was not chosen, since one that never starts would sto
 
 **Cost and what is left.** A region with two survivors of three needs a third relay before the founding. The check needs a voter whose folder ran this release, and saw the follower vote last. A tester showed it missed at a voter that was down as its own seat moved.
 That is `TestADemotedVotersBidsAreNotDenied`, which is expected to fail.
+
+**Fixed.** [Slots' records](../slot-records.md) did not end it, since the stale voter has none of the later slots. So a voter whose folder comes from another network now takes no part until each follower has said whether it voted last, and exits if one did.
+A new network has no such folder, and waits for no follower. `TestNoNetworkIsFoundedAgainOverAFollowerThatVotedLast` plays the tester's case on running relays, and replaces the test above, which had no founding in it.
+
+The cost is that a follower which never starts must be left out of the new roster. If every voter has an empty disk, nothing tells the founding from a new network's. A network of one voter has no peer to hold back.
