@@ -731,6 +731,7 @@ These await a second reader. [sales.md](sales.md) has the design.
 | `TestARecordWaitsForEveryRelayWhileABetterCopyMayBeValid` | Replaced by `TestNoValueIsStatedWhileAnotherCopyMayHaveBeenPledged`. Before Gloas only a pledged bid is served on staged copies |
 | `TestVotersRecordABlockWhosePublisherDied` (ledger) | Replaced by `TestAnEarlierReleasesNoticeBecomesARow`. The simulator's story of a publisher's death is unchanged |
 | `absent_test.go`, `forgotten_test.go`, `TestNoValueIsSureIfEveryRelayMayHaveLostAnother`, `TestTheRelayThatServedABetterBidRaisesAnEstimate` | Deleted with their mechanisms. The third is covered by the stricter T11 test |
+| The stories' `recordedOnly`, and `TestAPublishedBlockIsAnsweredAtOnce…` | The first reports the same mismatch as a violation, so that mutants are caught. The second loses `Unexecuted`, a field that nothing reads now |
 | The ledger's tests of old marks | They store those marks directly, and assert the same |
 | Mutants | "The record is the bid that was served" and "a relay that has gone silent serves while it is fresh" went with their rules. Five are new, and seven were moved |
 

@@ -41,6 +41,10 @@ It kept a value in one more case: an unmarked value that nobody was served, whil
 An earlier attempt lost such values in 3 of 4 rolling upgrades, because only a relay that had not restarted counted. A disk that has not been refilled since the slot now counts too.
 In 300 seeds with faults, 15 of 702 rows with one bid on offer were written without a value by some relay, and 3 never got one. A voter that was away ends the doubt when it is back.
 
+## Seeds
+
+At 9797f15a, 4,170 fresh seeds from every range ran with the stricter `true-record`, and none broke it. Three broke other checks, and were not traced here: 1750088000063 and 1750088000193 (`available`), and 500088000248 (`one-answer`, a replaceable bid at a relay that was cut off).
+
 ## Wrong guesses
 
 - Seed 255 wipes every relay and puts every clock back. We first had the asker doubt a reply from a run that was younger than the auction, but the asker had been wiped too. A run now remembers only the slots after the one that a beacon node first said was on sale.
