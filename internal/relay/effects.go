@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/collateral"

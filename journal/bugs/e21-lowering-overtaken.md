@@ -43,6 +43,7 @@ A bid can still outlive a refused lowering on a parent that gets no ceiling, if 
 **Checks.** `P7-replaced` now holds every final refusal to its promise, and a quarter of the seeds' replacements are refused unread. `P7-stands` no longer lets a refused raise excuse a bid's end.
 
 The new check found a second gap, in seed 750052000135. After the sale, a lowering on an abandoned parent got `abandoned_parent` and lowered nothing. It now gets `auction_closed` (`TestALoweringThatComesAfterTheSaleIsToldThatTheAuctionHasClosed`, which failed first).
+Seed 500088000248 found a third. A refusal that waited was not counted as a task, so a roster change dropped it unanswered (`TestARefusalThatWaitsIsATask`, which failed first).
 
 **On running relays.** With a 700 ms simulator, 500 went to one relay and 60 ms later 1 to another, which refused it and was killed. A third was then asked for 3 s. v0.6.1 served the 500 in 177 of 223 answers, and the fix in none of 202.
 The refusal took 186 and 176 ms. That is one run of each.

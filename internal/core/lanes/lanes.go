@@ -270,5 +270,11 @@ func (k *Keeper) drop(over func(*lane) bool) {
 	})
 }
 
-// Tasks counts the replacements and rounds in hand.
-func (k *Keeper) Tasks() int { return len(k.unanswered) + len(k.rounds) }
+// Tasks counts the replacements, refusals and rounds in hand. A roster's node is dropped once it has none, and would take their answers with it.
+func (k *Keeper) Tasks() int {
+	tasks := len(k.unanswered) + len(k.rounds)
+	for _, l := range k.lanes {
+		tasks += len(l.refusals)
+	}
+	return tasks
+}

@@ -320,3 +320,15 @@ func TestARefusedLoweringEndsABidInASlotThatOnlyItsOwnRelayHasHeardOf(t *testing
 		s.settleOn(key, nil)
 	})
 }
+
+// A roster's node is dropped once it has no tasks.
+func TestARefusalThatWaitsIsATask(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		s.open(1)
+		entry, b := s.follower(tokyo), s.unfitBid(s.newKey(1000), 10, 2)
+		s.offer(b, entry)
+		s.runFor(100 * ms)
+		require.Nil(t, b.refusal)
+		require.Positive(t, entry.process.node.Status(entry.clocks()).Tasks)
+	})
+}
