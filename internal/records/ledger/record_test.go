@@ -288,6 +288,7 @@ func TestABidThatWasNeverSavedJoinsTheRecordWhenItsHolderReturns(t *testing.T) {
 	n.links.SetDown(true, 2)
 	n.record()
 	n.links.SetDown(false, 2)
+	require.NoError(t, n.relays[2].book.Pull(t.Context(), 0)) // so that it has nothing to close
 	n.record()
 	n.links.SetDown(true, 2)
 	require.Equal(t, []int64{40, 30, 20, 10}, n.find(Received, inSlot(950)))
