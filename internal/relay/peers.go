@@ -24,7 +24,8 @@ func (r *Relay) handleMessages() {
 func (r *Relay) transmit(to roster.RelayID, data []byte, redundant bool) {
 	if r.refounding.unheard.Load() != nil {
 		return
-	} else if redundant {
+	}
+	if redundant {
 		r.transport.SendUrgent(to, transport.Protocol, data)
 	} else {
 		r.transport.Send(to, transport.Protocol, data)
