@@ -29,6 +29,8 @@ The tree's file has a MAC too, because the library warns that a forged tree make
 
 A printed transaction was run once against the runtime bytecode of EIP-8483's two contracts (EIPs 052f084eb) in go-ethereum's EVM. It was accepted on its own chain id, and reverted on another.
 
+A tester (a model) found two faults in the files. A write that failed left an empty secret file, which stopped every later run, so it is now removed. And finishing a key that was named by a link replaced the link with a copy of the secret, so writes now follow links.
+
 ## Reading it back
 
 beacon-APIs #700 adds a call for builders' keys, and is not merged. The first plan was to use only that. But neither Lighthouse nor Prysm had it, in the main branch or the dozen newest refs, so every real check would have said "cannot tell".

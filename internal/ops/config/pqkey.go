@@ -138,6 +138,10 @@ func (k *PQKey) sum(message []byte) Key32 {
 }
 
 func replaceFile(path string, content []byte) error {
+	// Replacing a link would copy the secret off the volume on which its owner keeps it.
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
 	dir := filepath.Dir(path)
 	if err := renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(dir)); err != nil {
 		return err

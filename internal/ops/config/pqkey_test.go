@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/xmss"
+	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
 )
 
 // madeUpTree has subtrees whose roots are all one byte. Only signing would show that.
@@ -71,4 +74,28 @@ func TestAPQKeyCannotBeMovedToAnotherChainBuilderOrTree(t *testing.T) {
 	require.NoError(t, os.WriteFile(key.TreePath(), nil, 0o600))
 	_, err = key.Tree()
 	require.ErrorContains(t, err, "is damaged")
+}
+
+func TestAFullDiskLeavesNoKeyFileInTheWay(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "key.toml")
+	var usual syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual))
+	const room = 1 << 20 // the limit binds the test's own logs too
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: room, Max: usual.Max}))
+	err := tomlfile.Create(path, map[string]string{"seed": strings.Repeat("0", room)}, 0o600)
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &usual))
+	require.ErrorIs(t, err, syscall.EFBIG)
+	require.NoFileExists(t, path)
+}
+
+func TestAPQKeyIsFinishedWhereItsLinkPoints(t *testing.T) {
+	_, path := newPQKey(t)
+	link := filepath.Join(t.TempDir(), "link.toml")
+	require.NoError(t, os.Symlink(path, link))
+	key, err := LoadPQKey(link)
+	require.NoError(t, err)
+	require.NoError(t, key.Save(madeUpTree(t, key, 2, 1)))
+	target, err := LoadPQKey(path)
+	require.NoError(t, err)
+	require.Equal(t, key.Public, target.Public)
 }

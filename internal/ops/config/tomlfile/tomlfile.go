@@ -141,5 +141,8 @@ func Create(path string, value any, mode os.FileMode) error {
 		return err
 	}
 	_, err = file.Write(text)
-	return errors.Join(err, file.Close(), kv.SyncTree(vfs.Default, path))
+	if err = errors.Join(err, file.Close(), kv.SyncTree(vfs.Default, path)); err != nil {
+		return errors.Join(err, os.Remove(path)) // what a full disk left would block the next try
+	}
+	return nil
 }
