@@ -19,6 +19,19 @@ Two details matter there. A token's reservation ends in a byte, so that it shows
 
 A signature that got 503 may bar tokens without having set its terms. Letting the token through would let the failed change undo a confirmed one.
 
+## Terms of v0.6.0
+
+That release stored the same record for a token's terms and for signed ones. At first only those of a validator that had never had a token counted as signed.
+A tester (a model) signed a filter on v0.6.0 for one whose token had been revoked, changed over, and turned the filter off with a new token.
+
+| Option | Outcome |
+|---|---|
+| Ask such validators to sign again | Those that do not read the changelog stay open to every member |
+| All such terms bar every token | A pool that only ever used its token would have to sign for each validator |
+| They bar every token but the one in force at the change-over | Chosen. A pool pays only if its token is replaced before it has next set its terms |
+
+The holder of that one token can still change terms that were signed, as it could at v0.6.0. Signing again, or revoking the token, ends that.
+
 ## The list
 
 | Option | Outcome |

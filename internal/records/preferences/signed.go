@@ -46,14 +46,14 @@ func barsTokens(stamped []byte) bool {
 
 // stampKeys returns what stampOf needs of a quorum.
 func stampKeys(validator auction.PublicKey) [][]byte {
-	return append(withReservations([][]byte{datedKey(standingTerms, validator)}), datedKey(stamp, validator), datedKey(token, validator))
+	return append(withReservations([][]byte{datedKey(standingTerms, validator)}), datedKey(stamp, validator))
 }
 
-// stampOf returns a validator's stamp, or nil. v0.6.0 wrote none, and no reservations, but terms with no token can only have been signed.
+// stampOf returns a validator's stamp, or nil. v0.6.0 wrote none, and no reservations, so any terms that it set may have been signed.
 func stampOf(validator auction.PublicKey, held map[string][]byte) []byte {
 	key, stampKey := datedKey(standingTerms, validator), datedKey(stamp, validator)
 	standing, stamped := held[string(key)], held[string(stampKey)]
-	if standing != nil && stamped == nil && held[string(reservationKey(key))] == nil && held[string(datedKey(token, validator))] == nil {
+	if standing != nil && stamped == nil && held[string(reservationKey(key))] == nil {
 		return newDated(stampKey, dateOf(standing), valueOf(standing))
 	}
 	return stamped

@@ -101,3 +101,32 @@ func TestTermsThatWereSignedAtAnEarlierReleaseAreKeptToo(t *testing.T) {
 		})
 	}
 }
+
+// v0.6.0 did not note whether a token or a signature had set a validator's terms.
+func TestNoNewTokenChangesTermsThatMayHaveBeenSignedAtV060(t *testing.T) {
+	list, earlier := eth.Address{1}, TokenDigest("earlier")
+	digest := TokenDigest(string(list[:]))
+	value, _ := filtering.Encode()
+	open := func(held auction.Hash) []*Table {
+		_, tables := openAll(t)
+		require.NoError(t, tables[0].put(t.Context(), newDated(datedKey(standingTerms, validator), 2, value), newDated(datedKey(token, validator), 1, held[:]),
+			newDated(editionKey(digest), 0, list[:]), newDated(currentListKey, 1, digest[:])))
+		setList(t, tables[1], eth.Address{2})
+		requireAvoided(t, tables[5], 5, list, eth.Address{2})
+		return tables
+	}
+	for _, held := range []auction.Hash{earlier, {}} {
+		tables := open(held)
+		grantOwn(t, tables[1])
+		requireRefusal(t, setBy(t.Context(), "token", tables[1], eth.Terms{}, noon), "signed_terms")
+		require.NoError(t, setBy(t.Context(), "sidecar", tables[1], filtering, noon), "it changes nothing")
+		require.NoError(t, setBy(t.Context(), "withdrawal", tables[1], eth.Terms{}, noon))
+		require.NoError(t, setBy(t.Context(), "token", tables[1], only(1), noon))
+	}
+
+	tables := open(earlier)
+	require.NoError(t, tables[0].SetTerms(t.Context(), Request{Validators: []auction.PublicKey{validator}, Token: "earlier", Terms: filtering}, noon))
+	requireAvoided(t, tables[5], 6, eth.Address{2})
+	grantOwn(t, tables[1])
+	require.NoError(t, setBy(t.Context(), "token", tables[1], only(1), noon), "the earlier token had made the terms its own")
+}

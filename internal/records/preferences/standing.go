@@ -33,7 +33,7 @@ func (t *Table) Grant(ctx context.Context, validators []auction.PublicKey, diges
 	if err != nil {
 		return errNoQuorum
 	}
-	for _, validator := range validators { // the token would hide that v0.6.0 had taken a signature
+	for _, validator := range validators { // what v0.6.0 set yields to no token but the one that it had then
 		if stamped := stampOf(validator, held); stamped != nil {
 			stamps = append(stamps, stamped)
 		}
@@ -113,7 +113,7 @@ func (t *Table) SetTerms(ctx context.Context, r Request, now time.Time) error {
 	} else if all := slices.Concat(others...); len(all) > 0 {
 		return refuse(all)
 	} else if all := slices.Concat(signers...); len(all) > 0 {
-		return auction.Refuse(SignedTerms, "set the terms of %d of %d validators: %s has signed its terms, so only its signature changes them",
+		return auction.Refuse(SignedTerms, "set the terms of %d of %d validators: %s has signed its terms, or set them at v0.6.0 before this token was issued, so only its signature changes them",
 			len(r.Validators)-len(all), len(r.Validators), all[0])
 	}
 	return nil
