@@ -757,3 +757,14 @@ These await a second reader. [sales.md](sales.md) has the design.
 | `TestTracesOutlastTheBidsThatAreDeletedToLetARelayStart` (A31), `TestVotersThatWereRefilledBeforeTheirBackupsKeepTheTraces` (A32) | Plain tests, which require the whole list |
 | `TestAPowerCutDuringAPutIsNotTakenForALoss` (A34) | **Less strict:** its own slot stays in doubt. [The bug's page](bugs/a34-doubt-after-a-power-cut.md) says why |
 | `TestADemotedVotersBidsAreNotDenied` (X8) | Replaced by `TestNoNetworkIsFoundedAgainOverAFollowerThatVotedLast`, on running relays. The fix is at the founding, which the old rig lacked |
+
+## Second reading: signed terms, filters and the post-quantum key
+
+| Test | Verdict |
+|---|---|
+| `TestAChangeThatFailedUndoesNoLaterOne` | It follows the new rule. Its signature's row may now end in a refusal, and the withdrawal's row keeps the old demand |
+| The tests of a misdated change and of a slot's list | As strict, with one more replay |
+| `terms_kept`, the audit and the simulator's terms | As strict for tokens. A signed filter may refuse more, as it now must, and is newly failed for refusing less |
+| The data API's tests | They call the parser on the raw query. The rows that were read assert as much |
+| `doctor`'s warning of Izar | A little looser: the message no longer names the epoch, and the test follows it |
+| `TestEachFaultHasItsProblemsAndNoOthers` | `builder_key_ending` has moved to its own row. `TestACoopMakesRegistersAndChecksItsPostQuantumKey` checks that a scheduled Izar raises it |
