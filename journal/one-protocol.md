@@ -29,7 +29,28 @@ Nothing is closed. The new relays deliver what the old ones served.
 
 **Wrong guess.** The first commit ignored old checkpoints, so that messages could change freely. New voters would then have sat out the open slot. The checkpoint's types are now pinned, and may only grow.
 
-**What it does not cover.** A restart that takes over half a slot, or a container without the host's `/dev/shm`, can leave an early header undelivered. So can a proposer that sends its block before Gloas only to a relay on the smaller side, as in any partition.
+## A slot that nobody can buy
+
+A tester showed that this was not enough. On three relays of v0.6.1 in Fulu, a header served 9 s early went undelivered in four ways:
+
+| Trigger | The proposer got |
+|---|---|
+| A restart of 10 s | No connection |
+| No shared `/dev/shm` | 503, too many relays restarted |
+| Its relay was late, and the quorum changed over | 503 |
+| Its relay was early, and the quorum stayed | 503 |
+
+No operator can close an auction, but some never open: a relay takes no bid for a proposer that has not registered. The old relays' duties list the others for two epochs.
+So the command now waits for the slot before a gap in the duties. All four cases then pass, and no slot that could be sold is spent. It costs a wait of some slots, and none once the old quorum has ended.
+A slot after the last one listed is no gap, since its proposer may only be unknown. The list is read again half a second before each moment.
+
+With no gap in sight it goes ahead as before, but a voter must then see its checkpoint.
+
+**What it does not cover.** With no gap, a restart of over half a slot can still leave an early header undelivered. So can a proposer that sends its block before Gloas only to the smaller side.
+Gaps will be rare in Gloas, where nearly every proposer gossips preferences. A proposer could also register between the last look and the stop.
+
+**A stopped relay.** The manual said to start one on the new release. Three of five did so with another `wallet`, adopted it at once beside two running old relays, and took a staked bid that paid it.
+The manual and the command now say to start it on the old release first, where the command compares the files. A quorum that skips the command still decides.
 
 ## What running it found
 

@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/changeover"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
+	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
 
 // changeOverReach bounds the wait for a beacon node, and changeOverAhead how far off a slot can be and not be a slip of the finger.
@@ -19,7 +20,7 @@ const changeOverReach, changeOverAhead = 10 * time.Second, 7 * 24 * time.Hour
 
 type changeOverCmd struct {
 	Config string       `default:"tollgate.toml" help:"The config file of a running relay on this machine." placeholder:"FILE"`
-	Slot   auction.Slot `help:"The last slot for the old release to deliver, which the members have agreed. Without it: the next." placeholder:"N"`
+	Slot   auction.Slot `help:"The slot from which the relay may change over, which the members have agreed. Without it: the next." placeholder:"N"`
 }
 
 func (c *changeOverCmd) Help() string {
@@ -53,6 +54,10 @@ func (c *changeOverCmd) Run(ctx context.Context) error {
 			err = status.Fetch(ctx, settings.AdminListen, "/status", &s)
 			return s, err
 		},
+		Buyers: func(ctx context.Context) ([]auction.Slot, error) {
+			return changeover.Buyers(ctx, settings.Listen, settings.TLSCert != "")
+		},
+		SeesCheckpoint: func() bool { return datadir.HasCheckpoint(settings.DataDir, setup.Self.PeerKey[:]) },
 	}
 	return job.Run(ctx)
 }

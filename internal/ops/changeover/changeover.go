@@ -2,10 +2,12 @@
 //
 // The quorum passes from the old relays to the new ones at some restart, and no operator knows at which. For that moment nobody can deliver a block.
 // So every relay stops half way through a slot: that slot's payload has left by then, and the next slot's is not due until the new relay is up.
-// A header that was served early for the next slot is delivered by the new voters, which resume from the old ones' checkpoints.
+// A header may be out for the next slot already, and a relay that is slow to start, or on the smaller side, cannot deliver it. So that slot should be one that nobody can buy.
+// If none is in sight, the new voters deliver such a header, since they resume from the old ones' checkpoints.
 package changeover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +36,7 @@ type Status struct {
 	Name    string `json:"name"`
 	Version string `json:"version"`
 	Started bool   `json:"started"`
+	Voter   bool   `json:"voter"`
 	Level   struct {
 		Offers level.Range `json:"offers"`
 	} `json:"level"`
@@ -60,15 +63,21 @@ type Peer struct {
 	Terms map[string]string `json:"terms"`
 }
 
-// whyWait fails while a voter runs neither release. The old relays could then lose their quorum, with a header out, before the new ones have one.
-// Once they have lost it they serve nothing, and waiting would only keep the new ones from theirs.
-func (s *Status) whyWait() error {
+// sells is false once the old relays have lost their quorum. Waiting would then only keep the new ones from theirs.
+func (s *Status) sells() bool {
 	var working int
-	var short []string
 	for _, r := range s.Regions {
 		if 2*r.VotersUp > r.Voters {
 			working++
 		}
+	}
+	return 2*working > len(s.Regions)
+}
+
+// whyWait fails while a voter runs neither release. The old relays could then lose their quorum, with a header out, before the new ones have one.
+func (s *Status) whyWait() error {
+	var short []string
+	for _, r := range s.Regions {
 		missing := r.Voters - r.VotersUp
 		for _, p := range s.Peers {
 			if p.Region == r.Name && p.Voter && strings.Contains(p.Mismatch, "wire version") {
@@ -79,7 +88,7 @@ func (s *Status) whyWait() error {
 			short = append(short, r.Name)
 		}
 	}
-	if 2*working <= len(s.Regions) {
+	if !s.sells() {
 		return nil
 	} else if len(short) == 0 {
 		return s.whyUnagreed()
@@ -107,7 +116,38 @@ type Job struct {
 	// Drain is how long the relay goes on after it is told to stop.
 	Drain time.Duration
 	Fetch func(context.Context) (Status, error)
-	Out   io.Writer
+	// Buyers lists the slots whose proposers the relay would serve.
+	Buyers func(context.Context) ([]auction.Slot, error)
+	// SeesCheckpoint reports whether a relay that started where this command runs would find the old one's.
+	SeesCheckpoint func() bool
+	Out            io.Writer
+}
+
+var errNoCheckpoint = errors.New("this voter's checkpoint is not in /dev/shm here, so the new relay could not deliver a header that is out: " +
+	"give the old container --ipc=host, and run this command with the new one's flags")
+
+// whyExposed fails if a header for the slot after this one could go undelivered, and waiting can prevent that.
+func (j *Job) whyExposed(ctx context.Context, slot auction.Slot, s *Status) error {
+	if !s.sells() {
+		return nil
+	}
+	buyers, err := j.Buyers(ctx)
+	if err != nil {
+		return fmt.Errorf("the relay does not say which slots are on sale: %w", err)
+	}
+	// A slot beyond the last that is listed may only be unknown.
+	for free := slot + 1; len(buyers) > 0 && free < slices.Max(buyers); free++ {
+		if slices.Contains(buyers, free) {
+			continue
+		} else if free > slot+1 {
+			return fmt.Errorf("a header may be out for slot %d, and none can be for slot %d", slot+1, free)
+		}
+		return nil
+	}
+	if s.Voter && !j.SeesCheckpoint() {
+		return errNoCheckpoint
+	}
+	return nil
 }
 
 // Run returns nil at the moment at which the relay is to be told to stop.
@@ -120,15 +160,18 @@ func (j *Job) Run(ctx context.Context) error {
 	if j.Slot != 0 && slot != j.Slot {
 		fmt.Fprintf(j.Out, "It is too late for slot %d. That does no harm.\n", j.Slot)
 	}
-	fmt.Fprintf(j.Out, "%s runs %s. It changes over after slot %d, at %s.\n", s.Name, s.Version, slot, j.moment(slot, &s).UTC().Format("2006-01-02 15:04:05 MST"))
+	fmt.Fprintf(j.Out, "%s runs %s. It changes over after slot %d at the earliest, at %s.\n", s.Name, s.Version, slot, j.moment(slot, &s).UTC().Format("2006-01-02 15:04:05 MST"))
 	if err := s.whyWait(); err != nil {
 		fmt.Fprintf(j.Out, "Before then, mend this: %v.\n", err)
+	}
+	if s.Voter && !j.SeesCheckpoint() {
+		fmt.Fprintf(j.Out, "Before then, mend this: %v.\n", errNoCheckpoint)
 	}
 	for ; wait.For(ctx, time.Until(j.moment(slot, &s))-lookAhead); slot = max(slot+1, j.firstSlot(&s)) {
 		if s, err = j.look(ctx); err != nil {
 			return err
 		}
-		if err := s.whyWait(); err != nil {
+		if err := cmp.Or(s.whyWait(), j.whyExposed(ctx, slot, &s)); err != nil {
 			fmt.Fprintf(j.Out, "Not after slot %d, since %v.\n", slot, err)
 		} else if moment := j.moment(slot, &s); wait.For(ctx, time.Until(moment)) && time.Since(moment) <= tolerance {
 			fmt.Fprintf(j.Out, "Restart %s on the new release now, so that it stops half way through slot %d.\n", s.Name, slot)
@@ -142,7 +185,7 @@ func (j *Job) look(ctx context.Context) (Status, error) {
 	s, err := j.Fetch(ctx)
 	switch {
 	case err != nil:
-		return s, fmt.Errorf("%w\nIf the relay is stopped, just start it on the new release", err)
+		return s, fmt.Errorf("%w\nIf the relay is stopped, start it on the old release and run this again, so that its files are compared with the others'", err)
 	case !s.Started:
 		return s, fmt.Errorf("%s is still starting: try again once `tollgate status` succeeds", s.Name)
 	case s.Level.Offers.Newest >= level.Oldest:

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,7 +29,7 @@ func oldRelay(up ...int) Status {
 }
 
 // stopsAt begins a job as slot 100 starts, and returns when the relay would stop, by this machine's clock and from then.
-func stopsAt(t *testing.T, slot auction.Slot, drain time.Duration, says func(since time.Duration) (Status, error)) (at time.Duration, err error) {
+func stopsAt(t *testing.T, slot auction.Slot, drain time.Duration, says func(since time.Duration) (Status, error), edits ...func(*Job)) (at time.Duration, err error) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
@@ -35,7 +37,11 @@ func stopsAt(t *testing.T, slot auction.Slot, drain time.Duration, says func(sin
 		defer cancel()
 		job := Job{
 			Network: &eth.Network{GenesisTime: began.Add(-100 * slotTime), SlotDuration: slotTime}, Slot: slot, Drain: drain, Out: io.Discard,
-			Fetch: func(context.Context) (Status, error) { return says(time.Since(began)) },
+			Fetch:  func(context.Context) (Status, error) { return says(time.Since(began)) },
+			Buyers: func(context.Context) ([]auction.Slot, error) { return nil, nil }, SeesCheckpoint: func() bool { return true },
+		}
+		for _, edit := range edits {
+			edit(&job)
 		}
 		err = job.Run(ctx)
 		at = time.Since(began) + drain
@@ -112,5 +118,50 @@ func TestOnlyARunningRelayOfAnEarlierReleaseIsRestarted(t *testing.T) {
 		require.ErrorContains(t, err, want)
 	}
 	_, err := stopsAt(t, 101, 0, func(time.Duration) (Status, error) { return Status{}, errors.New("refused") })
-	require.ErrorContains(t, err, "just start it")
+	require.ErrorContains(t, err, "start it on the old release")
+}
+
+func TestARelayStopsBeforeASlotThatNobodyCanBuy(t *testing.T) {
+	voter, follower, stranded := oldRelay(1, 1, 1), oldRelay(1, 1, 1), oldRelay(1, 0, 0)
+	voter.Voter, stranded.Voter = true, true
+	for name, c := range map[string]struct {
+		buyers   []auction.Slot
+		unlisted error
+		unseen   bool
+		status   Status
+		// after is the last slot that it delivers, or 0 if it goes on waiting.
+		after int
+	}{
+		"the first such":                {buyers: []auction.Slot{102, 103, 105, 107}, status: voter, after: 103},
+		"which needs no checkpoint":     {buyers: []auction.Slot{102, 103, 105}, unseen: true, status: voter, after: 103},
+		"at once, if it is the next":    {buyers: []auction.Slot{101, 103}, status: voter, after: 101},
+		"or if none is in sight":        {buyers: []auction.Slot{102, 103}, status: voter, after: 101},
+		"but then with a checkpoint":    {buyers: []auction.Slot{102, 103}, unseen: true, status: voter},
+		"which a follower lacks":        {buyers: []auction.Slot{102, 103}, unseen: true, status: follower, after: 101},
+		"not without the duties":        {unlisted: errors.New("503"), status: voter},
+		"unless the quorum has changed": {unlisted: errors.New("503"), unseen: true, status: stranded, after: 101},
+	} {
+		at, err := stopsAt(t, 101, time.Second, func(time.Duration) (Status, error) { return c.status, nil }, func(j *Job) {
+			j.Buyers = func(context.Context) ([]auction.Slot, error) { return c.buyers, c.unlisted }
+			j.SeesCheckpoint = func() bool { return !c.unseen }
+		})
+		if c.after == 0 {
+			require.ErrorContains(t, err, "interrupted", name)
+			continue
+		}
+		require.NoError(t, err, name)
+		require.Equal(t, time.Duration(c.after-100)*slotTime+slotTime/2, at, name)
+	}
+}
+
+func TestBuyersAreReadWithOrWithoutTLS(t *testing.T) {
+	for secure, serve := range map[bool]func(http.Handler) *httptest.Server{false: httptest.NewServer, true: httptest.NewTLSServer} {
+		server := serve(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = io.WriteString(w, `[{"slot":"7","entry":{}},{"slot":"9"}]`)
+		}))
+		slots, err := Buyers(t.Context(), server.Listener.Addr().String(), secure)
+		server.Close()
+		require.NoError(t, err)
+		require.Equal(t, []auction.Slot{7, 9}, slots)
+	}
 }

@@ -76,6 +76,13 @@ func Forget(dataDir string, owner []byte) {
 	}
 }
 
+// HasCheckpoint reports whether shared memory holds a relay's file, whichever user runs it.
+func HasCheckpoint(dataDir string, owner []byte) bool {
+	path, err := memoryPath(SharedMemory, dataDir, owner)
+	found, _ := filepath.Glob(filepath.Join(SharedMemory, "tollgate-*", filepath.Base(path)))
+	return err == nil && len(found) > 0
+}
+
 // predates reports whether the image was last written before a file's change time.
 func (m *memory) predates(changedAt int64) bool {
 	writtenAt, err := changeTime(m.path)
