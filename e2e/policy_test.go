@@ -188,3 +188,29 @@ func TestARelaySaysWhenItsURLIsNotTheNetworks(t *testing.T) {
 	require.Contains(t, string(n.call(t, tokyo, "/", jsonType, nil).body), "list <code>"+url+"</code> as a builder")
 	require.Regexp(t, "(?s)ok +url +proposers may know this relay as "+regexp.QuoteMeta(url)+".*fit to run", doctorAtTokyo(sh))
 }
+
+func TestAnIgnoredEditStaysOutOfANewFounding(t *testing.T) {
+	n, sh := layOutStaked(t, 0)
+	n.start(t)
+	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Agreed.Adopted != nil })
+	n.editAtTokyo(sh, func(b *config.OnChainBuilder) { b.Wallet = &otherWallet })
+	sh.dir = filepath.Join(n.Dir, "tokyo-1")
+	require.NoError(t, os.Link(filepath.Join(sh.dir, "relay.toml"), filepath.Join(sh.dir, "tollgate.toml")))
+	agreed := config.Address(ethtest.CoopWallet).String()
+	require.Contains(t, sh.run("roster next --add-url http://more.example"), agreed)
+	n.breakNow(t, scenario.Kill, "tokyo-1")
+	require.Contains(t, sh.run("roster show"), agreed)
+	require.Contains(t, sh.run("roster refound"), agreed)
+}
+
+func TestARelayWithANewDiskNamesNoWalletFromAnEditedFile(t *testing.T) {
+	n, sh := layOutStaked(t, config.PolicyFormat)
+	n.start(t)
+	n.editAtTokyo(sh, func(b *config.OnChainBuilder) { b.Wallet = &otherWallet })
+	require.NoError(t, n.breakNow(t, scenario.Wipe, "tokyo-1")())
+	s := n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Roster.Version == 1 && has(s, "settings_differ") })
+	require.Empty(t, s.Agreed.Settings)
+	duties := n.call(t, tokyo, "/relay/v1/builder/validators", "", nil)
+	duties.requireRefusal(t, auction.Unavailable)
+	require.Contains(t, string(duties.body), "runs its roster")
+}

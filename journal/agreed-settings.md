@@ -45,7 +45,7 @@ The chain shows a bid's value, and not whom its payload paid. Reading envelopes 
 Relays now sell from the stake only what pays the slot's agreed wallet, so a delivered row is the evidence. A relay that lacks the row asks a quorum in the background, and the book waits for the answer.
 
 **A wrong guess** was that the block's hash would always find its row. In a run of `faults` with a stake, every relay reported its own sales as strayed, since the scripted chain shows a sold block under a hash that builders have signed ahead on.
-A row of the same slot and value therefore counts too. On a real chain that misjudges a block only if somebody else sold it with the key, and the relays published a rival for that slot at the same gwei.
+For a while a row of the same slot and value counted too, which [counted false takings](bugs/false-takings.md). The scripted chain now gives the sold hash in a field of its own.
 
 A block that v0.6.1 sold for a wrong wallet has a row, so it stays counted. Nothing stored says which wallet was right at the time.
 
@@ -59,13 +59,13 @@ A block that v0.6.1 sold for a wrong wallet has a row, so it stays counted. Noth
 | `urls`, a member's `url` | Refuse proposers, or accept auth that was made for another builder | Agreed |
 | `gossip_bids` | Put the stake on gossip against the others' wishes, or waste its turns | Agreed |
 | `close_at` | Give builders at that relay a last look | Agreed |
-| `simulator = "none"`, `TOLLGATE_SIMULATOR` | Let a listed builder's invalid block win everywhere. In Gloas its missed payload stops the stake | Harmless where there is a wallet, since that relay then takes no bid. Elsewhere the members can agree on `require_simulator`. It is not the default, because networks with no simulator must go on starting |
+| `simulator = "none"`, `TOLLGATE_SIMULATOR` | Let a listed builder's invalid block win everywhere. In Gloas its missed payload stops the stake | Harmless where there is a wallet, since that relay then takes no bid. Elsewhere it takes bids only if [a quorum has no simulator either](bugs/one-file-decides.md) |
 | `builder_key_file` | Audit another builder, lend that account to peers, and write its misses and takings in the shared book | Harmless. Audits are of the agreed key, and a relay with another signs nothing and is not ready |
 | `builder_pq_key_file` | Nothing yet | Only compared with the chain |
 | `simulators` naming a server that passes any block | Spend stake on a block that does not pay | **Left.** No setting shows it, and it is a faulty machine, as `docs/gloas.md` says. An execution node of another chain refuses the blocks |
 | `unsafe_publishing`, `trusted_clients`, `TOLLGATE_TRUSTED_CLIENTS` | Let that relay's node broadcast a cheating proposer's invalid block, and so show a payload | **Left.** They describe the member's own node, which no other member can check. They spend no stake, and `doctor` warns of the first |
 | `beacon_nodes`, and so the chain's parameters | Another chain fails the handshake. Wrong attributes or a wrong head lose the vote | Harmless in a minority. No file sets a chain parameter |
-| `[[builders]]`, `blocked` | List or block a builder about which nothing was ever decided, as a relay starts on version 1 with an empty folder, or in a network with no decisions | **Left.** Any one member may do the same by command, and no listed builder's block is bid from the stake unsimulated |
+| `[[builders]]`, `blocked` | List or block a builder about which nothing was ever decided, as a relay starts on version 1 with an empty folder, or in a network with no decisions | They count only if [a quorum's files have the same](bugs/one-file-decides.md) |
 | `replace_after` | Want seats moved sooner | Harmless. A move needs a quorum |
 | Members' `name`, `address`, `local_address`, `signing_key` | Cut this relay off, or stop it from starting | Harmless, as any one failure is |
 | `name`, `identity`, `format`, `first_level`, `version`, `replaces`, `first_slot`, `regions`, members' `id`, `region`, `voter`, `peer_key` | Make another roster | In the fingerprint or the handshake |

@@ -38,8 +38,8 @@ func (f *memberFlags) head(ctx context.Context) (head *membership.File, settings
 		return nil, settings, fmt.Errorf("ask the relay at %s for its roster: %w", settings.AdminListen, err)
 	}
 	agreed, err := config.ParseRoster("the roster in force", link.Document)
-	if err == nil && !agreed.CoversPolicy() {
-		err = takeAdopted(ctx, settings.AdminListen, agreed)
+	if err == nil {
+		_, err = takeAdopted(ctx, settings, agreed)
 	}
 	if err == nil {
 		head, err = agreed.File().Reseated(link.Seating)
@@ -155,6 +155,14 @@ func (c *rosterShowCmd) Run(ctx context.Context) error {
 			return err
 		}
 		fmt.Fprintln(os.Stderr, "The relay does not answer. This is the newest roster in its data folder, and the network may have a later one.")
+		agreed, err := config.ParseRoster("the roster in force", head.Document)
+		if err == nil {
+			_, err = takeAdopted(ctx, settings, agreed)
+		}
+		if err != nil {
+			return err
+		}
+		head = agreed.File()
 	}
 	text, err := asEdited(head, settings.Roster)
 	if err == nil {
@@ -238,7 +246,8 @@ func (c *rosterWithdrawCmd) Run(ctx context.Context) error {
 	}
 	path := settings.Roster
 	if approved, err := config.LoadRoster(path); err == nil && approved.Fingerprint() == head.Listing().Fingerprint && hasPolicyOf(approved, head) {
-		return errors.New("this relay approves no change that has yet to be agreed: undo an agreed one with another")
+		return errors.New("this relay approves no change that has yet to be agreed: undo an agreed one with another\n" +
+			"If its file was edited and its data folder is new, install what `tollgate roster show` prints at another relay")
 	} else if err == nil {
 		if err := checkOvertaken(head, approved, path); err != nil {
 			return err

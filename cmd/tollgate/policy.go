@@ -6,11 +6,13 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
+	"github.com/tollgate-relay/tollgate/internal/records/stakebook"
 )
 
 // policyFlags are a config.Amendment.
@@ -24,15 +26,39 @@ type policyFlags struct {
 	DropURLs    []string          `name:"drop-url" sep:"none" placeholder:"URL" help:"Drop one of the builder's urls. May be repeated."`
 }
 
-// takeAdopted gives a roster of an earlier release the policy that its network has adopted, if any.
-func takeAdopted(ctx context.Context, admin string, r *config.Roster) error {
+// takeAdopted gives a roster of an earlier release the policy that its network has adopted, if this relay knows one.
+// The relay need not run, and its file may have an edit that it was ignoring.
+func takeAdopted(ctx context.Context, settings *config.Relay, r *config.Roster) (taken bool, err error) {
+	if r.CoversPolicy() {
+		return false, nil
+	}
 	var s status.Status
-	if err := status.Fetch(ctx, admin, "/status", &s); err != nil || s.Agreed.Adopted == nil {
-		return err
+	if status.Fetch(ctx, settings.AdminListen, "/status", &s) != nil {
+		s.Agreed.Adopted = stakebook.AdoptedIn(settings.DataDir, r.Network())
+	} else if s.Network != r.Name {
+		return false, nil
+	}
+	if s.Agreed.Adopted == nil {
+		return false, nil
 	}
 	adopted, err := config.ParsePolicy(*s.Agreed.Adopted)
-	if err == nil {
-		r.SetPolicy(adopted)
+	if err != nil {
+		return false, err
+	}
+	r.SetPolicy(adopted)
+	return true, nil
+}
+
+// settlePolicy makes sure that a roster from which another is made has the agreed settings, or says that it cannot.
+func settlePolicy(ctx context.Context, out io.Writer, r *config.Roster) (err error) {
+	written, taken := r.Policy(), false
+	if settings, missing := config.Load("tollgate.toml"); missing == nil {
+		taken, err = takeAdopted(ctx, settings, r)
+	}
+	if edits := written.Contrast("in the file", r.Policy(), "as agreed"); edits != "" {
+		fmt.Fprintf(out, "NOTE: an edit is left out: %s.\n", edits)
+	} else if lines := written.Lines(); !taken && !r.CoversPolicy() && len(lines) > 0 {
+		fmt.Fprintf(out, "NOTE: no relay here knows that the members agreed these settings, so compare them with theirs:\n  %s\n", strings.Join(lines, "\n  "))
 	}
 	return err
 }

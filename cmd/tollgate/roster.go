@@ -91,8 +91,11 @@ type rosterEdits struct {
 	Policy policyFlags `embed:""`
 }
 
-func (e *rosterEdits) print(derive func(*config.Roster, config.Change) (*config.Roster, error)) error {
+func (e *rosterEdits) print(ctx context.Context, derive func(*config.Roster, config.Change) (*config.Roster, error)) error {
 	r, err := config.LoadRoster(cmp.Or(e.From, "roster.toml"))
+	if err == nil {
+		err = settlePolicy(ctx, os.Stderr, r)
+	}
 	if err != nil {
 		return err
 	}
@@ -111,8 +114,8 @@ type rosterNextCmd struct {
 	FirstSlot auction.Slot `placeholder:"SLOT" help:"Take over no sooner than this slot. The default is as soon as a quorum has approved it."`
 }
 
-func (c *rosterNextCmd) Run() error {
-	return c.Edits.print(func(r *config.Roster, change config.Change) (*config.Roster, error) {
+func (c *rosterNextCmd) Run(ctx context.Context) error {
+	return c.Edits.print(ctx, func(r *config.Roster, change config.Change) (*config.Roster, error) {
 		change.FirstSlot = c.FirstSlot
 		return r.Next(change)
 	})
@@ -122,14 +125,14 @@ type rosterRefoundCmd struct {
 	Edits rosterEdits `embed:""`
 }
 
-func (c *rosterRefoundCmd) Run() error {
+func (c *rosterRefoundCmd) Run(ctx context.Context) error {
 	installed, agreed := rostersOnDisk("tollgate.toml")
 	if c.Edits.From == "" && agreed != nil && installed.Fingerprint() != agreed.Listing().Fingerprint {
 		return fmt.Errorf("the installed roster is version %d (%v), but the last that this relay saw take over is version %d (%v), whose voters may hold the bids\n"+
 			"Give the roster that was in force as --from. `tollgate roster show` prints this relay's",
 			installed.Version, installed.Fingerprint(), agreed.Version, agreed.Listing().Fingerprint)
 	}
-	return c.Edits.print(func(r *config.Roster, change config.Change) (*config.Roster, error) {
+	return c.Edits.print(ctx, func(r *config.Roster, change config.Change) (*config.Roster, error) {
 		if settings, err := config.Load("tollgate.toml"); err == nil {
 			change.Reached = datadir.ReadLevel(settings.DataDir)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/hedge"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
@@ -29,6 +30,9 @@ var errNoDuties = errors.New("its beacon nodes have not given the duties")
 
 // Duties implements ingest.Backend.
 func (r *Relay) Duties() (duties []ingest.Duty, err error) {
+	if r.treasury.Wallet(r.slotOnSale()) != (eth.Address{}) && r.hasOnlyADraft() { // builders would pay a wallet that only this relay's file names
+		return nil, auction.Refuse(auction.Unavailable, "this relay has yet to hear that the network runs its roster")
+	}
 	current, err := r.beacon.CurrentDuties()
 	for _, duty := range current {
 		duties = append(duties, ingest.Duty{Slot: duty.Slot, Index: duty.Index, Proposer: duty.Proposer})

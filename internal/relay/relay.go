@@ -63,6 +63,7 @@ type Relay struct {
 	// policies has the settings that decide money, which no part may read from rosterFile.
 	policies  policy.Keeper
 	adopter   *policy.Adopter
+	waiver    *policy.Waiver
 	reloading sync.Mutex
 	rosters   atomic.Pointer[directory.Directory]
 	// rosterProblem says why the roster file was not reloaded, if it was not.
@@ -181,7 +182,7 @@ func (r *Relay) run(ctx context.Context) error {
 func (r *Relay) loops() []func(context.Context) {
 	return []func(context.Context){
 		r.beacon.FollowVotes, r.shareDuties, r.tendDisk, r.repairer.Run, r.monitor.Run, r.watchForHangs, r.linkTimer.Run, r.logRosters, r.awaitVerdict, r.recallSales,
-		r.registry.Run, r.preferences.Run, r.stakeBook.Run, r.adopter.Run, r.builders.Run, r.ledger.Run, r.scrubber.Run, r.storyKeeper.Run, r.gossipBids, r.judgePayments, r.fixTermsAhead,
+		r.registry.Run, r.preferences.Run, r.stakeBook.Run, r.adopter.Run, r.waiver.Run, r.builders.Run, r.ledger.Run, r.scrubber.Run, r.storyKeeper.Run, r.gossipBids, r.judgePayments, r.fixTermsAhead,
 		func(ctx context.Context) { r.driver.run(ctx, r.beacon.CatchUp) },
 		func(ctx context.Context) { r.beacon.Follow(ctx, r.observe) },
 		func(ctx context.Context) {

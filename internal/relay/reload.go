@@ -45,8 +45,13 @@ func (r *Relay) reloadRoster() {
 }
 
 // redrafts reports whether a file is the first roster, assembled again before the network has run.
-func (r *Relay) redrafts(next *config.Roster) (draft bool) {
-	if r.started.Load() && next.Name == r.setup.Roster.Name && next.Replaces == 0 {
+func (r *Relay) redrafts(next *config.Roster) bool {
+	return next.Name == r.setup.Roster.Name && next.Replaces == 0 && r.hasOnlyADraft()
+}
+
+// hasOnlyADraft reports whether the roster is a first one that no quorum has run with this relay, and so perhaps its operator's edit.
+func (r *Relay) hasOnlyADraft() (draft bool) {
+	if r.started.Load() {
 		r.driver.inspect(func(l *membership.Epochs, _ node.Time) { draft = l.IsDraft() })
 	}
 	return draft

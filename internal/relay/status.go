@@ -53,6 +53,10 @@ func (r *Relay) status() status.Status {
 		s.Stake = new(r.treasury.Status())
 	}
 	s.Agreed, s.UnlistedHost = r.policies.Report(s.CurrentSlot+1), r.proposers.UnlistedHost(s.CurrentSlot+1)
+	if r.hasOnlyADraft() {
+		s.Agreed.Settings = nil
+	}
+	s.Agreed.Outvoted = r.simulator == nil && !r.waiver.IsGiven()
 	s.Sessions, s.Peers = r.transport.Connected(), r.rollCall.Peers(r.transport.Mismatches())
 	s.WireVersions = r.transport.Versions()
 	r.driver.inspect(func(l *membership.Epochs, _ node.Time) { s.Level = l.Levels() })

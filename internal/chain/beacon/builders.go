@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,6 +79,14 @@ func (n *node) builderIn(ctx context.Context, state string, key auction.PublicKe
 type BidBlock struct {
 	stake.Block
 	root, state auction.Hash
+	// standsFor is zero on a real chain. A devnet's names its blocks before they are sold, and gives the sold payload's hash apart.
+	standsFor auction.Hash
+}
+
+// AsSold returns the block under the hash that its payload was bid with.
+func (b BidBlock) AsSold() stake.Block {
+	b.Payload = cmp.Or(b.standsFor, b.Payload)
+	return b.Block
 }
 
 // BidBlock reads a block by its root.
@@ -95,6 +104,7 @@ func (c *Client) BidBlock(ctx context.Context, root auction.Hash) (BidBlock, err
 							BuiltOn phase0.Root `json:"parent_block_hash"`
 							Builder *uint64     `json:"builder_index,string"`
 							Value   stake.Gwei  `json:"value,string"`
+							Sold    phase0.Root `json:"devnet_stands_for"`
 						}
 					} `json:"signed_execution_payload_bid"`
 				}
@@ -102,7 +112,7 @@ func (c *Client) BidBlock(ctx context.Context, root auction.Hash) (BidBlock, err
 		}
 		err := n.get(ctx, "/eth/v2/beacon/blocks/"+root.String(), &block)
 		m, bid := block.Message, block.Message.Body.Bid.Message
-		b := BidBlock{root: root, state: auction.Hash(m.State), Block: stake.Block{
+		b := BidBlock{root: root, state: auction.Hash(m.State), standsFor: auction.Hash(bid.Sold), Block: stake.Block{
 			Slot: m.Slot, Parent: auction.Hash(m.Parent), Payload: auction.Hash(bid.Payload), BuiltOn: auction.Hash(bid.BuiltOn), Value: bid.Value,
 		}}
 		if bid.Builder != nil {

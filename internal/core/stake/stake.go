@@ -37,7 +37,7 @@ type Block struct {
 	Payload, BuiltOn auction.Hash
 	Builder          uint64
 	Value            Gwei
-	// Sale matters only if the builder is the network's.
+	// Sale is Sold for another builder's block only if that builder was the network's then.
 	Sale Sale
 }
 
@@ -90,6 +90,11 @@ func Audit(book Book, builder Builder, tip auction.Hash, epoch auction.Slot, loo
 	}
 	found := Book{Audited: a.Settled, Takings: book.Takings}
 	for i, b := range blocks {
+		// An earlier builder's sales count too, or a change of key would drop those that the book has yet to settle.
+		if i > 0 && b.Sale == Sold && blocks[i-1].BuiltOn == b.Payload && b.Slot > book.Audited {
+			a.Takings += b.Value
+			found.Takings += b.valueIf(b.Slot <= a.Settled)
+		}
 		switch {
 		case b.Builder != builder.Index || b.Slot < builder.Since:
 		case i == 0:
@@ -97,15 +102,11 @@ func Audit(book Book, builder Builder, tip auction.Hash, epoch auction.Slot, loo
 		case blocks[i-1].BuiltOn != b.Payload:
 			found.Missed = max(found.Missed, b.Slot)
 			a.Owed += b.valueIf(b.Slot >= a.Settled)
-		case b.Sale != Sold:
+		default:
 			a.Owed += b.valueIf(b.Slot > cleared)
 			if b.Sale == Unsold && b.Value > 0 {
 				a.Stray = max(a.Stray, b.Slot)
 			}
-		default:
-			a.Owed += b.valueIf(b.Slot > cleared)
-			a.Takings += b.valueIf(b.Slot > book.Audited)
-			found.Takings += b.valueIf(b.Slot > book.Audited && b.Slot <= a.Settled)
 		}
 	}
 	if oldest := blocks[len(blocks)-1].Slot; oldest > max(book.Audited, builder.Since) {

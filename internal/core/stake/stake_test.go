@@ -26,6 +26,8 @@ type branch struct {
 	delivered map[auction.Slot]bool
 	since     auction.Slot
 	reads     int
+	// changed is the slot before which the network bid as another builder.
+	changed auction.Slot
 }
 
 func (b *branch) audit(t *testing.T, book stake.Book) stake.Account {
@@ -37,6 +39,9 @@ func (b *branch) audit(t *testing.T, book stake.Book) stake.Account {
 		block := stake.Block{Slot: slot, Parent: name(slot - 1), Payload: root, BuiltOn: name(slot - 1)}
 		if _, bid := b.delivered[slot]; bid {
 			block.Builder, block.Value, block.Sale = ours, 10, stake.Sold
+		}
+		if slot < b.changed {
+			block.Builder = ours + 1
 		}
 		if delivered, bid := b.delivered[slot-1]; bid && !delivered {
 			block.BuiltOn = name(slot - 2)
@@ -110,4 +115,12 @@ func TestBooksMergeInAnyOrder(t *testing.T) {
 		a, b, c := book(), book(), book()
 		require.Equal(t, a.Merge(b).Merge(c), c.Merge(b).Merge(a).Merge(b))
 	}
+}
+
+func TestAChangeOfBuilderKeepsTheTakingsOfTheLast(t *testing.T) {
+	b := &branch{tip: 40, delivered: map[auction.Slot]bool{26: true, 33: true, 38: true}, changed: 35}
+	a := b.audit(t, stake.Book{Audited: 24, Takings: 100})
+	require.EqualValues(t, 130, a.Takings)
+	require.EqualValues(t, 10, a.Owed)
+	require.Equal(t, stake.Book{Audited: 28, Takings: 110}, a.Book)
 }

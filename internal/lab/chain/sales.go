@@ -21,6 +21,8 @@ type sale struct {
 	value eth.Gwei
 	// payload is the scripted block's if the envelope came, and otherwise one that nothing builds on.
 	payload auction.Hash
+	// bid is the hash that the payload really has.
+	bid auction.Hash
 	// published is kept only for an engine, on whose chain payload is always the bid's.
 	published importedBlock
 }
@@ -33,6 +35,9 @@ func (s *Server) bidIn(b *block) object {
 	}
 	if sold := s.saleIn(b); sold != nil {
 		bid["block_hash"], bid["builder_index"], bid["value"] = text(sold.payload), text(ethtest.OnChainBuilder().Index), text(sold.value)
+		if sold.bid != sold.payload {
+			bid["devnet_stands_for"] = text(sold.bid)
+		}
 	}
 	return bid
 }
@@ -81,7 +86,7 @@ func (s *Server) settle(b *block) *sale {
 	if published.parent == nil {
 		return nil
 	}
-	sold := &sale{value: eth.Gwei(published.Bid().Message.Value), payload: published.Bid().BlockHash()}
+	sold := &sale{value: eth.Gwei(published.Bid().Message.Value), payload: published.Bid().BlockHash(), bid: published.Bid().BlockHash()}
 	if p.execution != nil {
 		sold.published = published
 	} else if published.envelope != nil {

@@ -10,7 +10,7 @@ var stakeMutants = []mutant{
 	{"unread blocks stop the stake", OneLoss, "stake/stake.go", "book.Audited < a.Unread {", "book.Audited > a.Unread && a.Unread > 0 {"},
 	{"unread blocks are not audited", OneLoss, "stake/stake.go", "a.Unread, found = oldest, Book{Missed: found.Missed}", "a.Unread = oldest"},
 	{"a resume accepts no later miss", OneLoss, "stake/stake.go", "Resumed: a.Book.Missed}", "Resumed: a.Book.Missed + 8}"},
-	{"only the relays' sales are takings", Takings, "stake/stake.go", "case b.Sale != Sold:", "case b.Sale == Unknown:"},
+	{"only the relays' sales are takings", Takings, "stake/stake.go", "b.Sale == Sold &&", "b.Sale != Unknown &&"},
 	{"the book waits to know who sold a block", Takings, "stake/stake.go", "a.Settled = min(a.Settled, (b.Slot-1)/epoch*epoch)", ""},
 	{"a relay's own file backs no stake", OnePolicy, "stake/adoption.go", "return file, false", "return file, true"},
 	{"an edit does not outrank the adopted policy", OnePolicy, "stake/adoption.go", "return adopted, true", "return file, true"},

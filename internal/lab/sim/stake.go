@@ -156,7 +156,7 @@ func (s *stakeWorld) audit(k *bookKeeper, tip *beaconBlock) stake.Account {
 		}
 		block := b.Block
 		switch {
-		case k.lacksRows:
+		case k.lacksRows, b.Builder != ourIndex:
 		case b.stray:
 			block.Sale = stake.Unsold
 		default:

@@ -196,8 +196,12 @@ func (a *Accounts) read(ctx context.Context, of subject) (none stake.Account, er
 	a.verdicts.forget(book.Audited)
 	return stake.Audit(book, builder, of.Root, epoch, func(root auction.Hash) (stake.Block, error) {
 		b, err := a.block(ctx, root)
-		if err == nil && b.Builder == builder.Index && b.Value > 0 && b.Slot > book.Audited {
-			b.Sale = a.verdicts.on(b.Block, tip.Slot, a.Sales)
+		switch {
+		case err != nil || b.Value == 0 || b.Slot <= book.Audited:
+		case b.Builder == builder.Index:
+			b.Sale = a.verdicts.on(b.AsSold(), tip.Slot, a.Sales)
+		case a.Sales.HasSold(b.AsSold()): // as the builder of an earlier roster
+			b.Sale = stake.Sold
 		}
 		return b.Block, err
 	})

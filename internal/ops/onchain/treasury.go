@@ -26,6 +26,7 @@ const (
 	NoSimulator = "this relay has no simulator, so it takes no bid in a network that bids stake"
 	// SimulatorRequired holds in every fork.
 	SimulatorRequired = "the roster has require_simulator, and this relay has none, so it takes no bid"
+	Outvoted          = "this relay has no simulator, and takes no bid until it hears that a quorum of voters has none either"
 )
 
 var (
@@ -41,6 +42,8 @@ type Treasury struct {
 	*Accounts
 	// Simulated is set if this relay has a block simulator.
 	Simulated bool
+	// MayTrust reports whether the network goes without simulators.
+	MayTrust func() bool
 	// PaymentCap returns the cap that a slot's proposer has sent, if it has.
 	PaymentCap func(auction.Slot, auction.PublicKey) (eth.Gwei, bool)
 }
@@ -72,6 +75,8 @@ func (t *Treasury) Screen(trace *eth.SignedTrace) *auction.Refusal {
 	wallet, _ := policy.Stake()
 	if policy.RequireSimulator && !t.Simulated {
 		return auction.Refuse(auction.Unavailable, SimulatorRequired)
+	} else if !t.Simulated && !t.MayTrust() {
+		return auction.Refuse(auction.Unavailable, Outvoted)
 	} else if !t.id.Network.InGloas(trace.Slot) || agreed && wallet == (eth.Address{}) {
 		return nil
 	}

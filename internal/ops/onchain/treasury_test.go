@@ -83,6 +83,7 @@ func startRelays(t *testing.T, nodes ...branch) (relays []relay) {
 		r.Treasury = &onchain.Treasury{
 			Accounts:   onchain.NewAccounts(r.id, node, r.books, roster.RelayID(i), peers.Ports[i], slog.New(slog.DiscardHandler)),
 			Simulated:  true,
+			MayTrust:   func() bool { return true },
 			PaymentCap: func(auction.Slot, auction.PublicKey) (eth.Gwei, bool) { return 0, false },
 		}
 		r.Sales = &sales{}
@@ -156,6 +157,8 @@ func TestTheMembersMayRuleOutTrustInAnyFork(t *testing.T) {
 	r := startRelays(t, nil, nil, nil)[0]
 	r.id.Network, r.Simulated = ethtest.Network(eth.Fulu, time.Now(), 12*time.Second), false
 	require.Nil(t, r.Screen(&eth.SignedTrace{Slot: 1}))
+	r.MayTrust = func() bool { return false }
+	require.ErrorContains(t, r.Screen(&eth.SignedTrace{Slot: 1}), "a quorum of voters has none")
 	policy, _ := r.id.Policy(1)
 	policy.RequireSimulator = true
 	require.ErrorContains(t, r.Screen(&eth.SignedTrace{Slot: 1}), "require_simulator")

@@ -57,6 +57,8 @@ type Report struct {
 	Settings []string `json:"settings,omitempty"`
 	// RequireSimulator applies even if they are not.
 	RequireSimulator bool `json:"require_simulator,omitempty"`
+	// Outvoted is set at a relay with no simulator, unless it knows a quorum to have none.
+	Outvoted bool `json:"outvoted,omitempty"`
 	// Adopted is the text of the policy for the rosters that cover none, if there is one.
 	Adopted *string `json:"adopted,omitempty"`
 	// Unagreed says why they are only this relay's own.

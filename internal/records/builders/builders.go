@@ -95,6 +95,7 @@ func Open(c Config) (l *List, err error) {
 		return nil, err
 	}
 	readAll.Handle(c.Peers, l.answer)
+	askFile.Handle(c.Peers, l.fileDigest)
 	return l, nil
 }
 

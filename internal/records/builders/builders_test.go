@@ -276,6 +276,18 @@ func TestAFileOnlyFoundsTheList(t *testing.T) {
 	})
 }
 
+func TestOneRelaysFileBlocksNobodyThoughItsDiskIsNew(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, blocking := start(t), listing()
+		blocking.Block(acme)
+		n.relays[5].stop()
+		n.relays[5].dir = t.TempDir()
+		n.start(t, 5, blocking)
+		time.Sleep(lease)
+		require.Empty(t, n.settle(t))
+	})
+}
+
 func TestAVoterThatMissedARosterChangeConfirmsNoList(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		n := start(t)

@@ -26,7 +26,7 @@ func (l *List) Run(ctx context.Context) {
 		}
 	}
 	l.config.Group.AwaitRefill(ctx)
-	l.decide(l.seed)
+	l.sow(ctx)
 	l.decide((*trust.Book).Unfounded)
 	close(l.caughtUp)
 	for turn := l.turn(); ; turn = 0 {

@@ -27,3 +27,13 @@ func (t *Table) Salvage(dir string) error {
 	})
 	return errors.Join(err, unread, t.Absorb(lacking))
 }
+
+// Peek returns a key's record in a closed table, or nil.
+func Peek(dir string, key []byte) ([]byte, error) {
+	db, err := pebble.Open(dir, &pebble.Options{ReadOnly: true, Logger: kv.Quiet})
+	if err != nil {
+		return nil, err
+	}
+	defer db.Close()
+	return kv.Get(db, recordKey(key))
+}

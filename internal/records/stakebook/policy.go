@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -53,4 +54,18 @@ func (t *Table) AdoptPolicy(ctx context.Context, text string) error {
 		Record: func(state choice.State) []byte { return policyRecord(t.policyKey, state) },
 		Find:   func(record []byte) (choice.State, bool) { return stateOf(record), true },
 	}})
+}
+
+// Folder is the table's place in a data folder.
+const Folder = "stake"
+
+// AdoptedIn returns the policy that a stopped relay knew a network to have adopted, or nil.
+func AdoptedIn(dataDir, network string) *string {
+	record, err := replicated.Peek(filepath.Join(dataDir, Folder), policyKey(network))
+	if err != nil || !isPolicy(record) {
+		return nil
+	} else if state := stateOf(record); state.IsChosen() {
+		return new(string(state.Value))
+	}
+	return nil
 }

@@ -1,0 +1,41 @@
+package policy_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/ops/policy"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated/replicatedtest"
+)
+
+func TestOnlyAQuorumMayGoWithoutSimulators(t *testing.T) {
+	for name, c := range map[string]struct {
+		simulates   [3]bool
+		down, given bool
+	}{
+		"nobody has one":                        {given: true},
+		"nobody has one, and a voter is dead":   {down: true, given: true},
+		"one voter has":                         {simulates: [3]bool{2: true}, given: true},
+		"the others have":                       {simulates: [3]bool{1: true, 2: true}},
+		"the others have, and one is not heard": {simulates: [3]bool{1: true, 2: true}, down: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				peers := replicatedtest.New(t, []roster.Member{{ID: 0, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}})
+				var waivers []*policy.Waiver
+				for id := range roster.RelayID(3) {
+					waivers = append(waivers, policy.NewWaiver(id, c.simulates[id], peers.Ports[id], func() *roster.Roster { return peers.Roster }))
+				}
+				peers.Ports[2].Down.Store(c.down)
+				require.False(t, waivers[0].IsGiven())
+				go waivers[0].Run(t.Context())
+				time.Sleep(time.Second)
+				require.Equal(t, c.given, waivers[0].IsGiven())
+			})
+		})
+	}
+}

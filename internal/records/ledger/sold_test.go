@@ -1,0 +1,26 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/stake"
+)
+
+func TestABlockIsASaleOnlyWithTheHashAndValueThatWereSold(t *testing.T) {
+	n := newNetwork(t)
+	bid := n.bid(1, 0, 30e9)
+	require.NoError(t, n.relays[0].Deliver(bid))
+	for block, want := range map[stake.Block]bool{
+		{Slot: 1, Payload: bid.Rank.BlockHash, Value: 30}: true,
+		{Slot: 1, Payload: bid.Rank.BlockHash, Value: 31}: false,
+		{Slot: 1, Payload: auction.Hash{1}, Value: 30}:    false,
+	} {
+		require.Equal(t, want, n.relays[0].HasSold(block))
+		sold, err := n.relays[follower].ConfirmSold(t.Context(), block)
+		require.NoError(t, err)
+		require.Equal(t, want, sold)
+	}
+}
