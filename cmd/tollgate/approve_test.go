@@ -79,7 +79,7 @@ func TestOnlyARelayThatHasLeftMaySkipAVersion(t *testing.T) {
 func TestANetworkIsNotFoundedAgainOnAProposalByDefault(t *testing.T) {
 	atRelayA(t, "abc")
 	writeRoster(t, "roster.toml", 2, "abd")
-	require.ErrorContains(t, new(rosterRefoundCmd).Run(), "saw take over is version 1")
+	require.ErrorContains(t, new(rosterRefoundCmd).Run(t.Context()), "saw take over is version 1")
 }
 
 func TestRenewingAnApprovalUndoesNoEdit(t *testing.T) {
