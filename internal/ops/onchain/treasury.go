@@ -73,11 +73,12 @@ func (t *Treasury) counted(slot auction.Slot, proposer auction.PublicKey) eth.Gw
 func (t *Treasury) Screen(trace *eth.SignedTrace) *auction.Refusal {
 	policy, agreed := t.id.Policy(trace.Slot)
 	wallet, _ := policy.Stake()
-	if policy.RequireSimulator && !t.Simulated {
+	switch {
+	case policy.RequireSimulator && !t.Simulated:
 		return auction.Refuse(auction.Unavailable, SimulatorRequired)
-	} else if !t.Simulated && !t.MayTrust() {
+	case !t.Simulated && !t.MayTrust():
 		return auction.Refuse(auction.Unavailable, Outvoted)
-	} else if !t.id.Network.InGloas(trace.Slot) || agreed && wallet == (eth.Address{}) {
+	case !t.id.Network.InGloas(trace.Slot) || agreed && wallet == (eth.Address{}):
 		return nil
 	}
 	counted := t.counted(trace.Slot, trace.Proposer)

@@ -197,11 +197,12 @@ func (f facts) simulatorDown(found report) {
 }
 
 func (f facts) nobodyMayBid(found report) {
-	if len(f.Simulators) == 0 && f.Agreed.RequireSimulator {
+	switch {
+	case len(f.Simulators) == 0 && f.Agreed.RequireSimulator:
 		found("", []Job{TakeBids}, onchain.SimulatorRequired)
-	} else if f.refusal == nil && f.Agreed.Outvoted {
+	case f.refusal == nil && f.Agreed.Outvoted:
 		found("", []Job{TakeBids}, onchain.Outvoted)
-	} else if f.refusal == nil && len(f.Simulators) == 0 && f.Builders.Listed == 0 {
+	case f.refusal == nil && len(f.Simulators) == 0 && f.Builders.Listed == 0:
 		found("", []Job{TakeBids}, "there is no block simulator and no builder is listed, so nobody may bid")
 	}
 }
