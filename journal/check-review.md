@@ -677,7 +677,11 @@ These await a second reader.
 
 ## Tests changed for the agreed settings
 
-These await a second reader.
+A second reader found each as strict as before. `TestFingerprintsNeverChange` got a new value with `require_simulator`, but only for format 2, which no release has.
+The tester's `refound-level` differs from its original only in its levels, 8 and 9 for 7 and 8, and passes.
+
+That reader then changed three things, which await another. The simulator's stake world calls only the network's own blocks sold, as the ledger does, and its takings must still be exact.
+The mutant "only the relays' sales are takings" follows its moved line, and is caught. `TestTheMembersMayRuleOutTrustInAnyFork` gains a refusal.
 
 | Test | Change |
 |---|---|
@@ -689,7 +693,8 @@ These await a second reader.
 
 ## Ceilings, fates and suspects
 
-These await a second reader.
+A second reader found the changes to `P7-replaced`, E21's tests and the forfeits' tests as strict or stricter. The first row is looser, as it says. It rests partly on the relay's own suspicion,
+but also needs a quorum's nodes to have lacked the payload, so no relay can earn it alone. The test of `replaced_ms` was not read.
 
 | Change | Reason |
 |---|---|
