@@ -82,7 +82,7 @@ var checks = []struct {
 	{"cut_off", facts.cutOff, "If the other relays run, check this relay's own link: its firewall, its UDP port and its address in the roster."},
 	{"region_unreachable", facts.regionUnreachable, "Check that its relays run, and that UDP passes both ways between them and the rest."},
 	{"no_spare_region", facts.noSpareRegion, "Put off restarts and upgrades until another region is back."},
-	{"voter_down", facts.voterDown, "Tell the operator of each relay that gives no answer in `tollgate status --all`."},
+	{"voter_down", facts.voterDown, "Tell the operator of each relay that gives no answer in `tollgate status --all`. If all answer, check UDP between that region's relays."},
 	{followerDown, facts.followerDown, "Tell its operator. Builders and proposers that use only its URL get no service."},
 	{linkCut, facts.linkCut, "Check the routes and firewalls for UDP in that direction."},
 	{linkLossy, facts.linkLossy, "Find where with `mtr --udp`. If only one relay loses packets, check its link and its load."},
@@ -248,7 +248,7 @@ func (f facts) noSpareRegion(found report) {
 func (f facts) voterDown(found report) {
 	for _, r := range f.Regions {
 		if !r.unreachable() && r.VotersUp < r.Voters {
-			found(r.Name, nil, "only %d of the %d voters in %s answer: no answer comes from %s", r.VotersUp, r.Voters, r.Name, Some(r.Down))
+			found(r.Name, nil, "only %d of the %d voters in %s answer: no answer comes from %s, which is down or cut off from a neighbour", r.VotersUp, r.Voters, r.Name, Some(r.Down))
 		}
 	}
 	if f.Roster.Seats != "" { // so that a dead machine is not forgotten

@@ -47,9 +47,9 @@ func TestOnlyLastingLossBeyondThePromisedIsReported(t *testing.T) {
 
 func TestAFaultyLinkOrVoterIsNamed(t *testing.T) {
 	for want, fault := range map[string]func(*Region){
-		"ada has no direct link to bo":                              func(r *Region) { r.CutFrom = []string{"bo"} },
-		"up to 40% of packets are lost on their way from bo to ada": func(r *Region) { r.Loss = &Loss{0.4, []string{"bo"}} },
-		"no answer comes from bo":                                   func(r *Region) { r.VotersUp, r.VotersStoring, r.VotersPublishing, r.Down = 2, 2, 2, []string{"bo"} },
+		"ada has no direct link to bo":                                       func(r *Region) { r.CutFrom = []string{"bo"} },
+		"up to 40% of packets are lost on their way from bo to ada":          func(r *Region) { r.Loss = &Loss{0.4, []string{"bo"}} },
+		"no answer comes from bo, which is down or cut off from a neighbour": func(r *Region) { r.VotersUp, r.VotersStoring, r.VotersPublishing, r.Down = 2, 2, 2, []string{"bo"} },
 	} {
 		s := healthy()
 		fault(&s.Regions[0])
