@@ -72,7 +72,7 @@ groups:
         annotations: { summary: "Bids take over 500 ms to save: see `tollgate status --all`" }
 
       - alert: TollgateBeaconNodeDown
-        expr: sum without (check) (tollgate_problems{check=~"beacon_node_down|beacon_node_astray"}) > 0
+        expr: sum without (check) (tollgate_problems{check=~"beacon_node_down|beacon_node_astray|beacon_node_outdated"}) > 0
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "A beacon node of {{ $labels.instance }} is down, behind or on another fork" }

@@ -87,7 +87,9 @@ func TestNoNetworkIsFoundedAgainOverAFollowerThatVotedLast(t *testing.T) {
 	voter.Stdout, voter.Stderr = &log, &log
 	require.NoError(t, voter.Start())
 	t.Cleanup(func() { _ = voter.Process.Kill() })
-	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Ready || strings.Contains(s.Roster.Note, "1 have not, such as us-east-2") })
+	n.awaitStatus(t, usEast, func(s status.Status) bool {
+		return s.Ready || strings.Contains(s.Roster.Note, "1 have not, such as us-east-2")
+	})
 	time.Sleep(3 * n.eth.SlotDuration)
 	require.Equal(t, http.StatusServiceUnavailable, n.call(t, usEast, "/relay/v1/data/bidtraces/builder_blocks_received?slot=1", jsonType, nil).status)
 

@@ -75,6 +75,9 @@ func (r *Relay) authenticate(ctx context.Context, block *eth.SignedBlock, thrott
 	if block.Fork >= eth.Gloas {
 		err = r.onChain.CheckOwnBid(block)
 	}
+	if err == nil {
+		err = r.rules.Check(ctx, block)
+	}
 	return delivery.SignedBlock{
 		Key: keys[0], Twins: keys[1:], Proposer: proposer, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ(), Worth: block.Worth(),
 	}, err
@@ -109,6 +112,9 @@ func (r *Relay) tryPublish(job delivery.Publish) (auction.Verdict, string) {
 	c := r.contentsOf(job.Block, job.Bid)
 	if c.err != nil {
 		return c.verdict, c.err.Error()
+	}
+	if err := c.block.CheckRules(r.network, r.rules.Known()); err != nil { // the peer that asked may not have heard of the rule
+		return auction.Rejected, err.Error()
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), publishLimit)
 	defer cancel()

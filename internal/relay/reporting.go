@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/live"
 	"github.com/tollgate-relay/tollgate/internal/ops/monitor"
+	"github.com/tollgate-relay/tollgate/internal/ops/rules"
 	"github.com/tollgate-relay/tollgate/internal/ops/slots"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/ops/survey"
@@ -31,6 +32,7 @@ type reporting struct {
 	verdictDesk *verdicts.Desk
 	simulators  *blocksim.Watcher
 	rollCall    *monitor.RollCall
+	rules       *rules.Pool
 	linkTimer   *monitor.LinkTimer
 	diskTimer   monitor.DiskTimer
 	monitor     *monitor.Monitor
@@ -60,6 +62,7 @@ func (r *Relay) openReporting(foundWholeFrom auction.Slot) (err error) {
 	relays := func() []config.Member { return r.home().Relays }
 	r.openVerdicts()
 	r.linkTimer = &monitor.LinkTimer{Region: r.setup.Self.Region, Relays: relays, Probe: r.probeLinks, Tallies: r.transport.Tallies, AwaitLull: r.awaitLull}
+	r.rules = rules.New(r.beacon, r.calls, self, r.home)
 	r.rollCall = monitor.NewRollCall(r.calls, self, relays)
 	r.stories = slots.NewTeller(r.slots, r.ledger, r.calls, self, relays, r.builderName)
 	r.monitor = monitor.New(monitor.Config{

@@ -58,6 +58,8 @@ type NodeStatus struct {
 	Problem string `json:"problem,omitempty"`
 	// GossipProblem says why the node's proposer preferences cannot be heard, once Gloas is near.
 	GossipProblem string `json:"gossip_problem,omitempty"`
+	// Rules is nil until the node's spec has been read.
+	Rules eth.Rules `json:"rules"`
 }
 
 // Connect reads the chain's constants from the first node to answer. It keeps
@@ -165,6 +167,7 @@ func (c *Client) Status() []NodeStatus {
 	statuses := make([]NodeStatus, len(c.feeds))
 	for i, f := range c.feeds {
 		statuses[i] = NodeStatus{URL: f.node.name, Connected: f.Connected, Slot: f.Latest(), HeadSlot: f.HeadSlot(), Problem: f.problem, GossipProblem: f.gossipProblem}
+		statuses[i].Rules = f.node.lastRules()
 		if f.Connected && f.Ailing {
 			statuses[i].Connected, statuses[i].Problem = false, f.ailment.Error()
 		}

@@ -45,6 +45,7 @@ type node struct {
 	trusted []string
 	// client is the node's version in lower case, or nil unless the last request for it was answered.
 	client atomic.Pointer[string]
+	rules  atomic.Pointer[eth.Rules]
 	// losesQueries is set from a 400 for the event stream until one opens. Behind a proxy that drops a URL's query,
 	// a node finds no topics, and would make only gossip's checks of a block.
 	losesQueries atomic.Bool

@@ -239,5 +239,6 @@ func (n *node) readSchedule(ctx context.Context, ours *eth.Network) (*eth.Schedu
 	case theirs.SlotDuration != ours.SlotDuration || theirs.SlotsPerEpoch != ours.SlotsPerEpoch:
 		return nil, fmt.Errorf("its epochs have %d slots of %s, and not %d of %s", theirs.SlotsPerEpoch, theirs.SlotDuration, ours.SlotsPerEpoch, ours.SlotDuration)
 	}
+	n.rules.Store(new(config.rules()))
 	return &theirs.Schedule, nil
 }

@@ -34,6 +34,8 @@ func ParseBlindedBlock(network *Network, body []byte, isSSZ bool) (*SignedBlock,
 		signature:     Signature(signed.Signature),
 		blinded:       signed,
 		ssz:           encoded,
+
+		attesterSlashings: len(block.Body.AttesterSlashings),
 	}
 	if b.Root, err = block.HashTreeRoot(); err != nil {
 		return nil, submission.Malformed(what, err)

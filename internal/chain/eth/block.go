@@ -47,8 +47,9 @@ type SignedBlock struct {
 	// Seal equals Bid.Seal if the block has all that the bid offered.
 	Seal auction.Hash
 
-	signature Signature
-	ssz       []byte
+	signature         Signature
+	ssz               []byte
+	attesterSlashings int
 	// One of these is set.
 	blinded *apielectra.SignedBlindedBeaconBlock
 	bid     *gloas.SignedExecutionPayloadBid

@@ -68,6 +68,8 @@ type beaconBlock struct {
 	bid       *gloas.SignedExecutionPayloadBid
 	signature phase0.BLSSignature
 	ssz       []byte
+
+	attesterSlashings int
 }
 
 func decodeGloasBlock(body []byte, isSSZ bool) (*beaconBlock, error) {
@@ -77,7 +79,7 @@ func decodeGloasBlock(body []byte, isSSZ bool) (*beaconBlock, error) {
 	}
 	m := signed.Message
 	header := phase0.BeaconBlockHeader{Slot: m.Slot, ProposerIndex: m.ProposerIndex, ParentRoot: m.ParentRoot, StateRoot: m.StateRoot}
-	return &beaconBlock{header, m.Body, m.Body.SignedExecutionPayloadBid, signed.Signature, encoded}, nil
+	return &beaconBlock{header, m.Body, m.Body.SignedExecutionPayloadBid, signed.Signature, encoded, len(m.Body.AttesterSlashings)}, nil
 }
 
 func decodeHezeBlock(body []byte, isSSZ bool) (*beaconBlock, error) {
@@ -87,5 +89,5 @@ func decodeHezeBlock(body []byte, isSSZ bool) (*beaconBlock, error) {
 	}
 	m := signed.Message
 	header := phase0.BeaconBlockHeader{Slot: m.Slot, ProposerIndex: m.ProposerIndex, ParentRoot: m.ParentRoot, StateRoot: m.StateRoot}
-	return &beaconBlock{header, m.Body, m.Body.SignedExecutionPayloadBid, signed.Signature, encoded}, nil
+	return &beaconBlock{header, m.Body, m.Body.SignedExecutionPayloadBid, signed.Signature, encoded, len(m.Body.AttesterSlashings)}, nil
 }

@@ -59,6 +59,8 @@ func ParseBeaconBlock(network *Network, body []byte, isSSZ bool) (*SignedBlock, 
 		bid:           block.bid,
 		header:        &header,
 		ssz:           block.ssz,
+
+		attesterSlashings: block.attesterSlashings,
 	}, nil
 }
 

@@ -110,6 +110,9 @@ func (s *Server) getSpec(w http.ResponseWriter, _ *http.Request) {
 		"DOMAIN_BEACON_PROPOSER":      "0x00000000",
 		"DOMAIN_APPLICATION_BUILDER":  "0x00000001",
 	}
+	for name, epoch := range *cmp.Or(s.rules.Load(), new(n.Rules())) {
+		spec[name] = text(epoch)
+	}
 	for fork := range eth.Forks() {
 		name := strings.ToUpper(fork.String())
 		spec[name+"_FORK_VERSION"], spec[name+"_FORK_EPOCH"] = versionText(forks.Forks[fork].Version), text(forks.Start(fork))

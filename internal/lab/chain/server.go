@@ -42,6 +42,7 @@ type Server struct {
 	options ServerOptions
 	// deniesDuties is set by DenyDuties, deniesBlocks by DenyBlocks, and peerless by LosePeers.
 	deniesDuties, deniesBlocks, peerless atomic.Bool
+	rules                                atomic.Pointer[eth.Rules]
 	keptForks                            atomic.Pointer[eth.Schedule]
 
 	mu sync.Mutex
@@ -197,5 +198,8 @@ func (s *Server) recordStep(st step) {
 
 // MissUpgrades has the node go on giving the fork dates that it gives now.
 func (s *Server) MissUpgrades() { s.keptForks.Store(s.forks()) }
+
+// SetRules changes what the node's spec says of rules outside the fork schedule. It enforces none of them.
+func (s *Server) SetRules(rules eth.Rules) { s.rules.Store(&rules) }
 
 func (s *Server) forks() *eth.Schedule { return cmp.Or(s.keptForks.Load(), s.plan.foretoldForks()) }

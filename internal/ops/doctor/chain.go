@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ops/rules"
 	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
 
@@ -52,6 +53,7 @@ func (e *exam) checkBeaconNodes(ctx context.Context) (network *eth.Network) {
 			e.pass("beacon", name+" "+f.finding)
 		}
 	}
+	e.compareRules(findings)
 	if e.setup.Relay.UnsafePublishing {
 		e.warn("beacon", "nodes that do not validate blocks are allowed, so an invalid block could expose a payload", "remove unsafe_publishing")
 	}
@@ -59,6 +61,20 @@ func (e *exam) checkBeaconNodes(ctx context.Context) (network *eth.Network) {
 		e.checkFork(network)
 	}
 	return network
+}
+
+// compareRules is for a relay that is not running. One that runs knows other relays' nodes too, and has reported.
+func (e *exam) compareRules(findings []beaconFinding) {
+	var nodes []beacon.NodeStatus
+	var known eth.Rules
+	for _, f := range findings {
+		if f.client != nil && e.running == nil {
+			nodes, known = append(nodes, f.client.Status()...), known.With(f.client.Rules())
+		}
+	}
+	for _, gap := range rules.Gaps(nodes, known) {
+		e.warn("beacon", gap.String(), "upgrade the node")
+	}
 }
 
 func (e *exam) examineBeaconNode(ctx context.Context, address string) beaconFinding {

@@ -94,6 +94,7 @@ var checks = []struct {
 	{"archive_failing", facts.archiveFailing, "Mend the archive, or this relay's access to it. Until then the relay deletes nothing more, so watch its disk."},
 	{"disk_filling", facts.diskFilling, "Move `data_dir` to a larger disk, or set a shorter `retention`."},
 	{"beacon_node_down", facts.beaconNodeDown, "Read the beacon node's own log, and mend it before restarting this relay."},
+	{"beacon_node_outdated", facts.beaconNodeOutdated, "Upgrade the beacon node."},
 	{"beacon_node_astray", facts.beaconNodeAstray, "Compare the node's head and its count of peers with another node's."},
 	{"clock_out", facts.clockOut, "Mend NTP on that relay's machine. The relay needs no restart."},
 	{peerTrouble, facts.peerTrouble, "Run `tollgate status --all` to see what each relay says of itself."},

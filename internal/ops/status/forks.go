@@ -1,6 +1,10 @@
 package status
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/tollgate-relay/tollgate/internal/ops/rules"
+)
 
 func (f facts) forkUnsupported(found report) {
 	if from := f.UnsupportedFrom; from != nil {
@@ -19,5 +23,11 @@ func (f facts) simulatorUnready(found report) {
 func (f facts) builderKeyEnding(found report) {
 	if s := f.PQKey; s != nil && s.Due && s.Problem != "" {
 		found("", nil, "%s", s.Problem)
+	}
+}
+
+func (f facts) beaconNodeOutdated(found report) {
+	for _, gap := range rules.Gaps(f.BeaconNodes, f.Rules) {
+		found(gap.Node+" "+gap.Rule, nil, "%v", gap)
 	}
 }

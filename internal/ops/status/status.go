@@ -15,6 +15,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
@@ -60,6 +61,8 @@ type Status struct {
 	Agreed policy.Report `json:"agreed"`
 	// UnlistedHost is one by which a proposer has lately named this relay, and that none of the network's URLs has.
 	UnlistedHost string `json:"unlisted_host,omitempty"`
+	// Rules are those outside the fork schedule that this version or any voter's beacon node has.
+	Rules eth.Rules `json:"rules,omitempty"`
 	// PQKey is nil until the relay has a post-quantum key, or Izar is scheduled.
 	PQKey *onchain.PQStanding `json:"pq_key,omitempty"`
 	// UnsupportedFrom is the first slot of a fork that this version does not know, if one is scheduled.

@@ -1,0 +1,136 @@
+// Package rules pools what all relays' beacon nodes know of consensus rules outside the fork schedule.
+//
+// One outdated node that takes a block is enough to give its payload away. So a relay applies a rule that any
+// voter's node has, before its own nodes see the block. A node with a wrong rule can then cost only blocks that break it.
+package rules
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/survey"
+	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
+)
+
+const (
+	method rpc.Method = "chain/1/rules"
+	// patience leaves a block that proves valid half of its second, if a voter is down.
+	patience = auction.DeliveryTime / 2
+)
+
+// Pool is safe for concurrent use.
+type Pool struct {
+	chain  *beacon.Client
+	roster func() *config.Roster
+	survey *survey.Survey[struct{}, eth.Rules]
+
+	mu sync.Mutex
+	// heard has each voter's last answer, by its name.
+	heard map[string]eth.Rules
+}
+
+// New also has this relay answer its peers.
+func New(chain *beacon.Client, peers rpc.Peers, self roster.RelayID, members func() *config.Roster) *Pool {
+	p := &Pool{chain: chain, roster: members, heard: map[string]eth.Rules{}}
+	p.survey = survey.New(peers, self, method, func(context.Context, struct{}) eth.Rules { return chain.Rules() })
+	peers.SetUrgency(method, transport.Urgent)
+	return p
+}
+
+// Known returns the rules of this relay's nodes, and those that the voters last gave.
+func (p *Pool) Known() eth.Rules {
+	rules := p.chain.Rules()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, m := range p.voters() {
+		rules = rules.With(p.heard[m.Name])
+	}
+	return rules
+}
+
+// Check refuses a block that breaks a rule. The rare one that could do so waits for the voters'
+// word, since a relay that has just started, or a node that was just upgraded, may not have been heard.
+func (p *Pool) Check(ctx context.Context, block *eth.SignedBlock) error {
+	network := p.chain.Network()
+	if err := block.CheckRules(network, p.Known()); err != nil || !block.MayBreakRules() {
+		return err
+	}
+	answered := p.ask(ctx, p.voters())
+	if err := block.CheckRules(network, p.Known()); err != nil {
+		return err
+	}
+	if !p.roster().Members().IsQuorum(func(id roster.RelayID) bool { return answered[id] }) {
+		return auction.Refuse(auction.Unavailable, "too few voters have said whether a block may have an attester slashing")
+	}
+	return nil
+}
+
+// Run asks a voter of each region in each slot, and logs each node that comes to lack a rule.
+func (p *Pool) Run(ctx context.Context, log *slog.Logger) {
+	var logged []Gap
+	for round := 0; ; round++ {
+		p.ask(ctx, survey.OnePerRegion(p.voters(), round))
+		gaps := Gaps(p.chain.Status(), p.Known())
+		for _, gap := range gaps {
+			if !slices.Contains(logged, gap) {
+				log.Warn("a beacon node lacks a consensus rule: upgrade it", "node", gap.Node, "rule", gap.Rule, "from_epoch", gap.From)
+			}
+		}
+		logged = gaps
+		if network := p.chain.Network(); !wait.Until(ctx, network.SlotStart(network.SlotAt(time.Now())+1).Add(network.SlotDuration/2)) {
+			return
+		}
+	}
+}
+
+func (p *Pool) voters() []config.Member {
+	return slices.DeleteFunc(slices.Clone(p.roster().Relays), func(m config.Member) bool { return !m.Voter })
+}
+
+func (p *Pool) ask(ctx context.Context, voters []config.Member) (answered map[roster.RelayID]bool) {
+	replies := p.survey.Ask(ctx, patience, voters, struct{}{})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	answered = map[roster.RelayID]bool{}
+	for i, reply := range replies {
+		if reply.Answer != nil {
+			p.heard[reply.Relay], answered[voters[i].ID] = *reply.Answer, true
+		}
+	}
+	return answered
+}
+
+// Gap is a rule that a node lacks, or starts later than others do.
+type Gap struct {
+	Node string `json:"node"`
+	Rule string `json:"rule"`
+	From uint64 `json:"from_epoch"`
+}
+
+func (g Gap) String() string {
+	return fmt.Sprintf("the spec of the beacon node at %s lacks %s = %d, which the chain or other nodes have, so it may take invalid blocks", g.Node, g.Rule, g.From)
+}
+
+// Gaps leaves out nodes whose spec has not been read.
+func Gaps(nodes []beacon.NodeStatus, known eth.Rules) (gaps []Gap) {
+	for _, node := range nodes {
+		for _, name := range slices.Sorted(maps.Keys(known)) {
+			if node.Rules != nil && node.Rules.From(name) > known[name] {
+				gaps = append(gaps, Gap{node.URL, name, known[name]})
+			}
+		}
+	}
+	return gaps
+}
