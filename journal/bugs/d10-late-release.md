@@ -8,7 +8,9 @@ sign.
 **Cause.** The last header, the last block and the last release had been chosen apart.
 
 **Fix.** `core/auction/deadlines.go` has all three. In a 12 s slot they are 2 s, 3.5 s and 4 s, so a proposer has a second to sign and its block a second to be delivered.
-In Gloas a payload needs votes from 3 s on. Shorter slots, which only test chains have, have no room for that second, and keep the old deadlines.
+In Gloas a payload needs votes from 3 s on. Shorter slots have no room for that second. They first kept the old deadlines, which let a payload leave 750 ms after attestations in a 6 s slot.
+Now no payload first leaves after attestations are due, whatever the length. Before Gloas, in a slot under 12 s, a block for one of the last headers so has under a second to get through a fault.
+Ending headers at 0.5 s in 6 s slots would mend that, and was tried: it refused proposers that two stories serve, and no public chain will have short slots before Gloas.
 
 **Tests.** `TestNoPayloadFirstLeavesOnceAttestationsAreDue`, `TestAServedHeaderLeavesTimeToSignAndToDeliver` and `TestAProposerIsLeftATwelfthOfTheSlotToSign`.
 

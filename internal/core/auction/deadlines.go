@@ -21,10 +21,7 @@ type Deadlines struct {
 func DeadlinesOf(slotDuration, attestationsDue time.Duration, gloas bool) Deadlines {
 	signing := slotDuration / 12
 	d := Deadlines{Header: attestationsDue * 3 / 4, Block: attestationsDue - slotDuration/24, Release: attestationsDue}
-	switch {
-	case signing < DeliveryTime:
-		d.Release = d.Block + DeliveryTime // a test chain's slots have no room for the second
-	case !gloas:
+	if !gloas && signing >= DeliveryTime { // a shorter slot has no room for both
 		d.Header = d.Release - DeliveryTime - signing
 	}
 	return d

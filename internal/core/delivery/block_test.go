@@ -92,3 +92,8 @@ func TestASilentPeerDoesNotEndTheTriesAtARejectedBlock(t *testing.T) {
 	require.Empty(t, emitted[host.Answer](b))
 	require.Greater(t, len(b.releases()), answered)
 }
+
+func TestShortSlotsReleaseNothingAfterAttestationsAreDue(t *testing.T) {
+	require.Equal(t, auction.Deadlines{Header: 1125 * ms, Block: 1250 * ms, Release: 1500 * ms}, auction.DeadlinesOf(6*time.Second, 1500*ms, true))
+	require.Equal(t, auction.Deadlines{Header: 1500 * ms, Block: 1750 * ms, Release: 2000 * ms}, auction.DeadlinesOf(6*time.Second, 2000*ms, false))
+}

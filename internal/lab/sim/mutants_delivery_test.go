@@ -14,6 +14,10 @@ var deliveryMutants = []mutant{
 		"Block: attestationsDue - slotDuration/24", "Block: slotDuration / 3",
 	},
 	{
+		"a short slot's payload waits for no second past attestations", Secret, "auction/deadlines.go",
+		"Release: attestationsDue}", "Release: attestationsDue + time.Second}",
+	},
+	{
 		"a late block needs votes", Secret, "delivery/deadline.go",
 		"known != nil && known.Supported", "known != nil",
 	},

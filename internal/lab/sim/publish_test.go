@@ -108,7 +108,7 @@ func TestABlockIsRecordedThoughItsPublisherDiesAndNobodyAsksAgain(t *testing.T) 
 // A fixed pause between looks once stepped over the end of the import.
 func TestABlockWhosePublisherDiesIsDeliveredOnceOtherNodesHaveImportedIt(t *testing.T) {
 	for importTime := 50 * ms; importTime <= ownNodeVouchesBy; importTime += 200 * ms {
-		tell(t, func(s story) {
+		tellInSlotsOf(t, 6*time.Second, func(s story) {
 			signed := s.blockToSend()
 			signed.importTime = importTime
 			s.publishAndDie(signed)

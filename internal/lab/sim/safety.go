@@ -234,7 +234,7 @@ func (w *world) checkHeader(p *process, q headers.Query, a host.Answer) {
 	if q.ToSign && w.keepsTimeSince(w.now) {
 		left := w.votesDueAt(key.Slot) - w.now - w.attestationsDue(key.Slot)/4
 		if !w.inGloas(key.Slot) && w.slotDuration >= 12*time.Second {
-			left = w.promisedBy(key.Slot) - w.now - w.slotDuration/12
+			left = w.votesDueAt(key.Slot) - deliveryLimit - w.now - w.slotDuration/12
 		}
 		if a.Bid != nil && left < -w.clockError() || a.Refusal != nil && a.Refusal.Code == auction.TooLate && left > w.clockError() {
 			w.violate(InTime, "%v answered %v with %v left to sign", p, w.outcome(a), w.lateAt(key.Slot)-w.now)
@@ -402,19 +402,11 @@ func (w *world) checkRelease(p *process, signed *block, payload *auction.Bid) {
 		if !signed.broadcast && w.now > w.slotStart(signed.Slot)+w.payloadDue(signed.Slot)+w.clockError() {
 			w.violate(Secret, "%v released an envelope after it was due", p)
 		}
-	case !signed.broadcast && w.now > w.promisedBy(signed.Slot)+deliveryLimit+w.clockError():
+	case !signed.broadcast && w.now > w.votesDueAt(signed.Slot)+w.clockError():
 		w.violate(Secret, "%v released a block with no support %v after it became late", p, w.now-w.lateAt(signed.Slot))
 	case signed.firstSentAt > w.lateAt(signed.Slot)+w.clockError():
 		w.violate(Secret, "%v released a block that was first sent %v late", p, signed.firstSentAt-w.lateAt(signed.Slot))
 	}
-}
-
-// promisedBy is the last moment at which a signed block has its whole second. On a real chain that ends as votes are due.
-func (w *world) promisedBy(slot auction.Slot) time.Duration {
-	if w.slotDuration < 12*time.Second {
-		return w.lateAt(slot)
-	}
-	return w.votesDueAt(slot) - deliveryLimit
 }
 
 // clockError allows for drift, and for clocks that were compared across a delayed exchange.

@@ -51,7 +51,7 @@ func (s story) slowSales(g group, takes time.Duration) {
 }
 
 func TestABlockIsRecordedThoughSlowDisksLosePowerAsItIsPublished(t *testing.T) {
-	tell(t, func(s story) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
 		s.slowSales(everyone, 500*ms)
 		require.NoError(t, s.publishAsAllLosePower())
 		require.True(t, s.statesAValue())
@@ -59,7 +59,7 @@ func TestABlockIsRecordedThoughSlowDisksLosePowerAsItIsPublished(t *testing.T) {
 }
 
 func TestAnOrphanedBlockIsRecordedThoughSlowDisksLosePowerAsItIsPublished(t *testing.T) {
-	tell(t, func(s story) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
 		s.slowSales(everyone, 500*ms)
 		s.after(4*s.slotDuration, func() { delete(s.chain.head, 1) })
 		require.NoError(t, s.publishAsAllLosePower())
