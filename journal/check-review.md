@@ -773,3 +773,14 @@ These await a second reader. [sales.md](sales.md) has the design.
 | The data API's tests | They call the parser on the raw query. The rows that were read assert as much |
 | `doctor`'s warning of Izar | A little looser: the message no longer names the epoch, and the test follows it |
 | `TestEachFaultHasItsProblemsAndNoOthers` | `builder_key_ending` has moved to its own row. `TestACoopMakesRegistersAndChecksItsPostQuantumKey` checks that a scheduled Izar raises it |
+
+## Second reading: one protocol
+
+| Test | Verdict |
+|---|---|
+| The tests that were deleted with level 6 | Each needs a relay that runs below level 8, by its name and the list above. Their bodies were not read again |
+| The simulator's levels, the scenario `upgrade` and `refound-level` | As strict, two levels higher. Level 9 is only pretended, so they no longer cross a real change of messages |
+| `lab/wire` and `records/released` | As strict for what is stored. The checkpoint's fields are newly pinned |
+| The tester's `operations --earlier` | Stricter on `status`. It no longer goes back to the earlier release, which cannot be done |
+| The tester's two cases `upgrade`, and `second-start-marks` | Only their set-up and the wording of one refusal changed |
+| `TestOnlyARunningRelayOfAnEarlierReleaseIsRestarted` | Changed by this reader, and so awaits another: a stopped relay is told to start on the old release |

@@ -107,7 +107,7 @@ func (c *coverage) verdict(slot auction.Slot) error {
 	case c.any(func(h holding) bool { return h.Whole.has(slot) }):
 		return nil
 	case c.any(func(h holding) bool { return h.Closed.has(slot) }):
-		return errExpired
+		return c.despiteClosing(slot)
 	case !c.meetsHolders(slot):
 		return errIncomplete
 	case c.any(func(h holding) bool { return h.Unsure.has(slot) }):
@@ -161,6 +161,16 @@ func (c *coverage) despiteDeletions(slot auction.Slot) error {
 		}
 	}
 	return verdict
+}
+
+// despiteClosing lets tenures prove a slot that was closed without proof, since their voters may have had no seat at the time.
+func (c *coverage) despiteClosing(slot auction.Slot) error {
+	for _, among := range c.rostersOfTenures(slot, c.rosterOf(slot)) {
+		if among.KeepsACopy(c.claims(slot, among, true)) || among.KeepsACopy(c.claims(slot, among, false)) {
+			return nil
+		}
+	}
+	return errExpired
 }
 
 func (c *coverage) mayMend(id roster.RelayID, slot auction.Slot) bool {

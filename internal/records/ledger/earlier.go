@@ -13,7 +13,7 @@ import (
 )
 
 // Up to v0.6.1 each voter kept rows for its own bids only, and tenures that said for which slots it had them all.
-// Both still answer for slots that have no record. They are deleted from the newest down, as those slots are closed.
+// The rows move to the book from the newest down, as their slots are closed. The tenures stay, for slots that were closed without proof.
 
 var (
 	// earlierKey is in each ledger that this release has opened.
@@ -24,7 +24,7 @@ var (
 	tenuresKey, spareTenuresKey = []byte("TENURES"), []byte("TENURES-SPARE")
 )
 
-// earlier is what is left of an earlier release's rows. It holds only before End.
+// earlier is what is left of an earlier release's rows. They are all before End.
 type earlier struct {
 	End     auction.Slot
 	Tenures []tenure
@@ -87,7 +87,11 @@ func (l *Ledger) tenuresIn(slots span, e *earlier, m marks) []tenure {
 	if missed := min(m.Deleted, e.Filled); l.config.KeepFrom != nil && missed > l.config.KeepFrom(l.config.Closed()+2*openSlots) {
 		slots.First = max(slots.First, missed)
 	}
-	list := clipped(e.Tenures, slots.within(span{0, e.End}))
+	// The rows from End on have moved to the book, so those tenures hold only while it counts.
+	if l.book.Counts() != nil {
+		slots.End = min(slots.End, e.End)
+	}
+	list := clipped(e.Tenures, slots)
 	for i := range list {
 		if e.Owner != l.config.Self {
 			list[i] = list[i].inheritedFrom(e.Owner)

@@ -162,3 +162,20 @@ func TestAnUpgradedVotersNewBookHasForgottenNothing(t *testing.T) {
 		require.Equal(t, counts, n.relays[0].book.Counts() == nil)
 	}
 }
+
+// A slot may be closed while the voters that could vouch for it have no seat.
+func TestOldRowsAreWholeOnceTheirVoterIsBack(t *testing.T) {
+	n := newEarlier(t, retired)
+	n.wipe(0, closedSlot)
+	away := n.relays[1].earlier.Swap(new(earlier)) // as the follower that stands in has none
+	n.reach(1052)
+	n.requireRefused(auction.Expired, inSlot(950))
+
+	n.relays[1].earlier.Store(away)
+	n.requireWhole()
+	n.reach(1054)
+	left, err := n.relays[1].table.find(All(Received))
+	require.NoError(t, err)
+	require.Empty(t, left)
+	n.requireWhole()
+}
