@@ -12,6 +12,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
@@ -27,6 +28,24 @@ func TestARunCrossesFromFuluToHezeUnderFaults(t *testing.T) {
 	}
 	require.Subset(t, forms, []string{"delegated", "delayed", "stream", "delegated+stream"})
 	require.True(t, slices.ContainsFunc(h.Signings, func(s *history.Signing) bool { return s.Relay == "" }), "no proposer took a gossiped bid")
+}
+
+func TestAStakedHezeBlockIsSoldThroughASimulatorWithFiveLists(t *testing.T) {
+	n := startNetwork(t, "chain.fork=heze", "chain.slot_length=4s", "chain.head_after=1500ms", "chain.stake_eth=0.00001")
+	parent := n.nextAuction().Final()
+	registering := n.newBid(parent, 200*gwei)
+	registering.FeeRecipient, registering.Requests = ethtest.CoopWallet, ethtest.Requests(eth.Heze)
+	n.payWallet(t, usEast, parent, 50*gwei).require(t, http.StatusOK)
+	refused := n.call(t, usEast, bidsPath, sszType, registering.Submit(n.body(parent.Attributes.Slot, 0)).SSZ())
+	refused.requireRefusal(t, auction.Unavailable)
+	require.Contains(t, string(refused.body), "cannot read post-quantum key registrations")
+	n.payWallet(t, usEast, parent, 100*gwei).require(t, http.StatusOK)
+
+	sleepUntil(n.Plan.Slot(parent.Attributes.Slot).Start)
+	bid := n.payloadBid(t, tokyo, parent.Attributes)
+	require.EqualValues(t, 100, bid.Message.Value)
+	n.insist(t, euWest, beaconBlocks, sszType, bid.SignBlock(n.eth, parent.Attributes).SSZ()).require(t, http.StatusAccepted)
+	require.Eventually(t, func() bool { accepted, _ := n.envelopes(bid); return accepted > 0 }, longPatience, 10*time.Millisecond)
 }
 
 // Each relay's terms give the dates that it goes by.

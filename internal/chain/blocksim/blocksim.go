@@ -49,14 +49,16 @@ type Simulator struct {
 	urls      []string
 	standings []standing
 	upgrades  []atomic.Pointer[upgraded]
-	http      *http.Client
-	logger    *slog.Logger
+	// wantsSeven is set for a node that last took all of Heze's lists where it refused five.
+	wantsSeven []atomic.Bool
+	http       *http.Client
+	logger     *slog.Logger
 }
 
 // New returns a simulator that uses the first node that works.
 func New(logger *slog.Logger, urls ...string) *Simulator {
 	return &Simulator{
-		urls: urls, logger: logger,
+		urls: urls, logger: logger, wantsSeven: make([]atomic.Bool, len(urls)),
 		http: outbound.NewClient(idleConnections), standings: make([]standing, len(urls)), upgrades: make([]atomic.Pointer[upgraded], len(urls)),
 	}
 }
@@ -88,7 +90,7 @@ func (s *Simulator) validate(ctx context.Context, block Block, stepAside func())
 // judge returns a node's verdict against a block, or nil if it is good. It fails if the node gave neither.
 func (s *Simulator) judge(ctx context.Context, node int, request body) (verdict *rpcError, err error) {
 	if err = s.checkUpgrade(ctx, node, request.fork, request.upgrade); err == nil {
-		err = s.call(ctx, s.urls[node], request)
+		err = s.submit(ctx, node, request)
 	}
 	objection, objected := errors.AsType[*rpcError](err)
 	switch {

@@ -22,6 +22,8 @@ type body struct {
 	// A node must know these to judge the block in it.
 	fork    eth.Fork
 	upgrade Upgrade
+	// fiveLists is the same block without Heze's lists of requests, if it has them and they are empty.
+	fiveLists *body
 }
 
 func textBody(text string) body {
@@ -39,9 +41,16 @@ func encodeRequest(block Block) (body, error) {
 	const closing = "]}"
 	opening := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[{"registered_gas_limit":"%d","parent_beacon_block_root":"%s",`,
 		block.Fork.ValidationMethod(), block.RegisteredGasLimit, block.ParentRoot)
-	return body{fork: block.Fork, upgrade: block.Upgrade, size: len(opening) + submission.Len() + len(closing), open: func() io.Reader {
-		return io.MultiReader(strings.NewReader(opening), submission.Clone(), strings.NewReader(closing))
-	}}, nil
+	wrap := func(text *eth.JSONText) body {
+		return body{fork: block.Fork, upgrade: block.Upgrade, size: len(opening) + text.Len() + len(closing), open: func() io.Reader {
+			return io.MultiReader(strings.NewReader(opening), text.Clone(), strings.NewReader(closing))
+		}}
+	}
+	request := wrap(submission)
+	if shorter := submission.WithoutRegistrations(); shorter != nil {
+		request.fiveLists = new(wrap(shorter))
+	}
+	return request, nil
 }
 
 // call returns an *rpcError if the node answered with one.

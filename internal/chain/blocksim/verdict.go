@@ -43,7 +43,7 @@ var verdicts = []string{
 var symptoms = []string{"missing trie node", "unknown ancestor", "database", "pebble", "leveldb", "snapshot stale", "layer stale", "timeout", "timed out"}
 
 // misgivings come with invalidParams, but are of the call's form, or of the node's clock, forks or chain.
-var misgivings = []string{"param", "argument", "args", "in the future", "pre-", "unsupported fork", "unexpected ", "missing ", " known"}
+var misgivings = []string{"param", "argument", "args", "in the future", "pre-", "unsupported fork", "unexpected ", "missing ", " known", "unknown field"}
 
 // isVerdict reports whether the node is known to be speaking of the block.
 func (e *rpcError) isVerdict() bool {

@@ -142,6 +142,20 @@ func fillOutline(outline []byte, b *submission.Body) *JSONText {
 	return &JSONText{rest: append(spans, span{text: outline})}
 }
 
+// noRegistrations ends the requests of a Heze block that has none.
+var noRegistrations = []byte(`,"validator_pq_registrations":[],"builder_pq_registrations":[]`)
+
+// WithoutRegistrations returns an unread Heze submission with only Gloas's lists of requests, or nil if
+// that would be another block. An empty list is no part of a block's hash.
+func (t *JSONText) WithoutRegistrations() *JSONText {
+	last := len(t.rest) - 1 // the requests follow the long lists
+	before, after, found := bytes.Cut(t.rest[last].text, noRegistrations)
+	if !found {
+		return nil
+	}
+	return &JSONText{next: t.next, rest: slices.Concat(t.rest[:last], []span{{text: before}, {text: after}})}
+}
+
 // Len returns the number of bytes that are still to be read.
 func (t *JSONText) Len() int {
 	n := len(t.next.text) + 2*len(t.next.hex)

@@ -10,10 +10,9 @@ import (
 // Patience is how long a voter lets a stored pledge stand without word that it has passed.
 const Patience = time.Second
 
-var (
-	noVerdict   = auction.Refuse(auction.Unavailable, "the block simulator gave no verdict in time, so the bid no longer stands on collateral")
-	unconfirmed = auction.Refuse(auction.Unavailable, "the block is invalid, and a majority of regions did not confirm in time that its bid is withdrawn")
-)
+const noVerdict = "the block simulator gave no verdict in time, so the bid no longer stands on collateral"
+
+var unconfirmed = auction.Refuse(auction.Unavailable, "the block is invalid, and a majority of regions did not confirm in time that its bid is withdrawn")
 
 // Forfeit is an effect: a pledged bid has failed, and its builder must pledge no more until it is reinstated.
 type Forfeit struct {
@@ -36,7 +35,7 @@ func (k *Keeper) Failed(request host.RequestID, bid *auction.Bid, refusal *aucti
 			k.Refuse(request, refusal)
 		})
 	default:
-		k.Refuse(request, noVerdict)
+		k.Refuse(request, auction.Refuse(auction.Unavailable, "%s (%s)", noVerdict, refusal.Detail))
 	}
 }
 

@@ -3,12 +3,14 @@ package chain
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,6 +32,27 @@ type Simulator struct {
 	Capacity *Capacity
 	// Network, if set, returns the chain whose forks it gives for eth_config, or nil if there is none yet.
 	Network func() *eth.Network
+	// Lists is how many lists of requests it knows. Zero is reth's five.
+	Lists int
+}
+
+// requestLists are in the order in which forks added them.
+var requestLists = []string{
+	"deposits", "withdrawals", "consolidations", "builder_deposits", "builder_exits", "validator_pq_registrations", "builder_pq_registrations",
+}
+
+// unknownList returns a list that the method's type lacks. reth refuses a call for one, even if it is empty.
+func (s Simulator) unknownList(method string, requests map[string]json.RawMessage) string {
+	known := requestLists[:3]
+	if method == eth.Gloas.ValidationMethod() {
+		known = requestLists[:cmp.Or(s.Lists, eth.Gloas.RequestLists())]
+	}
+	for name := range requests {
+		if !slices.Contains(known, name) {
+			return name
+		}
+	}
+	return ""
 }
 
 // Serve answers on a listener until ctx ends.
@@ -48,6 +71,7 @@ func (s Simulator) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			Execution  struct {
 				ExtraData hexutil.Bytes `json:"extra_data"`
 			} `json:"execution_payload"`
+			Requests map[string]json.RawMessage `json:"execution_requests"`
 		}
 	}
 	outline, err := withoutLongStrings(http.MaxBytesReader(w, r.Body, 2*maxRequestSize))
@@ -73,6 +97,8 @@ func (s Simulator) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		reply["error"] = object{"code": -32601, "message": "method not found"}
 	case len(call.Params) != 1 || call.Params[0].GasLimit == 0 || len(call.Params[0].ParentRoot) == 0:
 		reply["error"] = object{"code": -32602, "message": "invalid params"}
+	case s.unknownList(call.Method, call.Params[0].Requests) != "":
+		reply["error"] = object{"code": -32602, "message": "Invalid params", "data": "unknown field `" + s.unknownList(call.Method, call.Params[0].Requests) + "`"}
 	case bytes.HasPrefix(call.Params[0].Execution.ExtraData, []byte(InvalidExtraData)):
 		reply["error"] = object{"code": -32000, "message": "could not verify proposer payment"}
 	default:

@@ -70,7 +70,9 @@ func (d *Devnet) newSimulator() (http.Handler, error) {
 		return d.engine.Simulator()
 	}
 	settings := d.Scenario.Relay
-	return chain.Simulator{Delay: settings.SimulatorDelay.Duration, Capacity: chain.NewCapacity(settings.SimulatorCapacity), Network: d.simulated.Load}, nil
+	return chain.Simulator{
+		Delay: settings.SimulatorDelay.Duration, Capacity: chain.NewCapacity(settings.SimulatorCapacity), Network: d.simulated.Load, Lists: settings.SimulatorLists,
+	}, nil
 }
 
 func (d *Devnet) openEngine() (err error) {
