@@ -196,10 +196,14 @@ func (s *siege) holdHeaders() {
 // Half of them ask for the header first, as its proposer does.
 func (s *siege) forgeBlocks(path string, block []byte) {
 	const stateRoot = 4 + 96 + 8 + 8 + 32
+	var headers []string
+	if path == beaconBlocks { // without it, a block is refused before its signature is checked
+		headers = []string{"Eth-Consensus-Version: gloas"}
+	}
 	forged := func(i int) []byte {
 		body := slices.Clone(block)
 		copy(body[stateRoot:], fmt.Sprint(i, " forged"))
-		return post(path, body, 0)
+		return post(path, body, 0, headers...)
 	}
 	asked := func(i int) []byte { return append(get(headerPath(s.parent)), forged(i)...) }
 	s.start(

@@ -76,6 +76,9 @@ func (a *API) readBlock(r *http.Request, body *web.Body, parse blockParser) (blo
 		block, err = parse(a.backend.Network(), data, body.IsSSZ)
 		return err
 	})
+	if err == nil && block.Fork >= eth.Gloas {
+		err = web.CheckKnownVersion(r)
+	}
 	if err != nil {
 		return nil, err
 	}

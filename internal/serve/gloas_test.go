@@ -112,7 +112,7 @@ func inSlot(t *testing.T, ms int, test func(*testing.T)) {
 	})
 }
 
-func TestAGloasBodyNamesAKnownForkOrNone(t *testing.T) {
+func TestAGloasBodyNamesAKnownFork(t *testing.T) {
 	bid, err := ethtest.ParsePayloadBid(gloasBid(t, 1).SSZ(), true)
 	require.NoError(t, err)
 	block := bid.SignBlock(gloas, gloasSlot).SSZ()
@@ -120,12 +120,14 @@ func TestAGloasBodyNamesAKnownForkOrNone(t *testing.T) {
 		r, auth := newGloasRelay(noBid), authFor("relay.test")
 		r.unblind = func(context.Context, *eth.SignedBlock, bool) (payload.Payload, error) { return nil, nil }
 		const blocks = "/eth/v1/builder/beacon_blocks"
-		r.ask(t, "", "zeta", auth).RequireRefusal(t, http.StatusBadRequest, auction.UnknownFork)
-		r.prefer(t, "zeta", auth).RequireRefusal(t, http.StatusBadRequest, auction.UnknownFork)
-		r.post(t, blocks, "zeta", block).RequireRefusal(t, http.StatusBadRequest, auction.UnknownFork)
-		require.Equal(t, http.StatusNoContent, r.ask(t, "", "", auth).Status)
-		require.Equal(t, http.StatusAccepted, r.prefer(t, "", auth).Status)
-		require.Equal(t, http.StatusAccepted, r.post(t, blocks, "", block).Status)
+		for _, version := range []string{"zeta", ""} {
+			r.ask(t, "", version, auth).RequireRefusal(t, http.StatusBadRequest, auction.UnknownFork)
+			r.prefer(t, version, auth).RequireRefusal(t, http.StatusBadRequest, auction.UnknownFork)
+			r.post(t, blocks, version, block).RequireRefusal(t, http.StatusBadRequest, auction.UnknownFork)
+		}
+		require.Equal(t, http.StatusNoContent, r.ask(t, "", "gloas", auth).Status)
+		require.Equal(t, http.StatusAccepted, r.prefer(t, "gloas", auth).Status)
+		require.Equal(t, http.StatusAccepted, r.post(t, blocks, "gloas", block).Status)
 		require.Equal(t, http.StatusAccepted, r.prefer(t, "fulu", auth).Status, "they may be sent before the fork")
 	})
 }

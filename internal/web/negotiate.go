@@ -86,10 +86,10 @@ func CheckVersion(r *http.Request, fork eth.Fork) error {
 	return nil
 }
 
-// CheckKnownVersion refuses a request whose version header, if there is one, names no fork that is served.
+// CheckKnownVersion refuses a request whose version header is missing or names no fork that is served, as builder-specs demand from Gloas on.
 func CheckKnownVersion(r *http.Request) error {
 	version := r.Header.Get(versionHeader)
-	if _, err := eth.ParseFork(version); err != nil && version != "" {
+	if _, err := eth.ParseFork(version); err != nil {
 		return auction.Refuse(auction.UnknownFork, "%s must name the body's fork, and is %.32q", versionHeader, version)
 	}
 	return nil

@@ -43,7 +43,8 @@ func WhySilent(head, now auction.Slot) error {
 	}
 	return fmt.Errorf("%w, although it follows the chain: a relay's node needs "+
 		"--always-prepare-payload (Lighthouse), --prepare-all-payloads (Prysm), --emitPayloadAttributes (Lodestar), "+
-		"--Xfork-choice-updated-always-send-payload-attributes (Teku) or the AlwaysPrepareExecutionPayload feature (Grandine)", errSilent)
+		"--Xfork-choice-updated-always-send-payload-attributes (Teku) or the AlwaysPrepareExecutionPayload feature (Grandine). "+
+		"Nimbus has no such flag: it announces only its own validators' slots, so list another client in its place", errSilent)
 }
 
 // Follow reports each change in what the nodes say, until ctx ends. Calls to

@@ -27,6 +27,7 @@ func TestOnlyANodeThatFollowsTheChainIsToldToSetItsFlags(t *testing.T) {
 			viewAt(slot.Start)
 			require.Regexp(t, `has stalled at slot \d$`, client.Status()[0].Problem)
 			require.Contains(t, client.Status()[1].Problem, "--always-prepare-payload")
+			require.Contains(t, client.Status()[1].Problem, "Nimbus has no such flag")
 		}
 	})
 }
