@@ -784,3 +784,12 @@ These await a second reader. [sales.md](sales.md) has the design.
 | The tester's `operations --earlier` | Stricter on `status`. It no longer goes back to the earlier release, which cannot be done |
 | The tester's two cases `upgrade`, and `second-start-marks` | Only their set-up and the wording of one refusal changed |
 | `TestOnlyARunningRelayOfAnEarlierReleaseIsRestarted` | Changed by this reader, and so awaits another: a stopped relay is told to start on the old release |
+
+## Heze's lists and the version header, awaiting a second reader
+
+| Test | Change |
+|---|---|
+| The mock simulator | Stricter: it refuses a list of requests that it does not know, and knows five by default. The scenario `heze-fork` sets seven, so that its blocks with registrations are still sold |
+| `TestAGloasBodyNamesAKnownForkOrNone` | Now `TestAGloasBodyNamesAKnownFork`. A missing header must get 400, where it had to pass |
+| `TestFloodsKeepNobodyOut` | Forged Gloas blocks now name their fork, so that they still reach the signature check |
+| The tester's F1, F6 and F7 | Their builder preferences had no version header. A copy adds it, and changes nothing else |
