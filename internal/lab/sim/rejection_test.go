@@ -83,7 +83,7 @@ func TestLaggingMinorityOfEachRegionCannotRejectABlock(t *testing.T) {
 
 // Other nodes refuse a block while they import it, and its publisher's node may be slow to answer.
 func TestABlockThatIsOnItsWayIsNotCalledRejected(t *testing.T) {
-	tell(t, func(s story) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
 		signed := s.blockToSend()
 		// That is too slow for the promised second, which is not the subject here.
 		signed.importTime, signed.unserved = 1600*ms, true
