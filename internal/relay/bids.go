@@ -26,13 +26,14 @@ import (
 // headers before it knows who may bid, so bids wait a little for the list.
 func (r *Relay) Bid(ctx context.Context, offers ...*ingest.Offer) {
 	arrived := time.Now()
-	if r.builders.Ready() == nil {
+	if r.builders.Ready() == nil && r.waiver.IsSettled() {
 		r.offer(ctx, offers, arrived)
 		return
 	}
 	waiting := slices.Clone(offers)
 	go func() {
 		r.awaitBuilders()
+		r.waiver.Await(ctx)
 		r.offer(ctx, waiting, arrived)
 	}()
 }

@@ -15,7 +15,7 @@ var recordMutants = []mutant{
 	{"a slot that a page ends in is not closed", "", closingRules, "listed.First++", ""},
 	{"a settled slot stays settled", "", closingRules, "held >= now || l.settled.CompareAndSwap(held, now) {\n\t\t\treturn auction.Slot(max(held, now))", "held >= 0 {\n\t\t\treturn auction.Slot(now)"},
 	{"only voters that have settled a slot close it", "", "../records/ledger/gather.go", "r.Final && !l.IsSettled(r.Query.Newest)", "false"},
-	{"a closed slot is no whole one", "", coverageRules, "h.Closed.has(slot) }):\n\t\treturn errExpired", "h.Closed.has(slot) }):\n\t\treturn nil"},
+	{"a closed slot is no whole one", "", coverageRules, "return c.despiteClosing(slot)", "return nil"},
 	{"an open slot needs its bids' holders", "", coverageRules, "case !c.meetsHolders(slot):", "case false:"},
 	{"a voter that has deleted a slot does not vouch for it", "", coverageRules, "return c.despiteDeletions(slot)", "return nil"},
 	{"first and last holders make no quorum together", "", coverageRules, "among.KeepsACopy(last) || among.KeepsACopy(first)", "among.KeepsACopy(func(id roster.RelayID) bool { return last(id) || first(id) })"},

@@ -115,7 +115,7 @@ var stories = map[string]string{
 	"one import acquits a builder":                             "TestOneNodesImportOutweighsAQuorumOfBrokenOnes",
 	"a rejection waits for news of a publication":              "TestABlockThatIsOnItsWayIsNotCalledRejected",
 	"a Gloas bid needs a quorum that can publish":              "TestNoGloasBidIsSignedWithoutAQuorumOfBeaconNodes",
-	"a block is late when its own slot's attestations are due": "TestAGloasBlockIsLateSoonerThanEarlierOnes",
+	"a block is late when its own slot's attestations are due": "TestAGloasBlockThatCannotReachTheAttestersGetsNoEnvelopeBeforeTheyVote",
 	"only a command approves a file":                           "TestOnlyApprovalsThatStandTogetherMakeAChange",
 	"an approval lapses":                                       "TestOnlyApprovalsThatStandTogetherMakeAChange",
 	"another file ends an approval":                            "TestOnlyApprovalsThatStandTogetherMakeAChange",

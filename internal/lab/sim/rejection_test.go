@@ -121,3 +121,16 @@ func TestAGloasBlockIsLateSoonerThanEarlierOnes(t *testing.T) {
 		require.False(t, signed.broadcast)
 	})
 }
+
+func TestAGloasBlockThatCannotReachTheAttestersGetsNoEnvelopeBeforeTheyVote(t *testing.T) {
+	tellInSlotsOf(t, 24*time.Second, func(s story) { // so that a claim fits between a late block and the votes
+		s.gloasFrom = 1
+		signed := s.blockToSend()
+		s.runUntil(s.lateAt(1) + 200*ms)
+		s.gossip(signed, 0)
+		s.ledger.public[1].votesAt = never
+		s.deliver(signed, s.follower(usEast), false)
+		s.runUntil(s.votesDueAt(1))
+		require.False(t, signed.broadcast)
+	})
+}

@@ -3,6 +3,7 @@ package policy
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -27,12 +28,15 @@ type Waiver struct {
 
 	// trusts has each voter's last word, which outlasts a silence.
 	trusts sync.Map
+	// settled is set once the waiver is given, or the voters have had their time to give it.
+	settled atomic.Bool
 }
 
 // NewWaiver also tells peers whether this relay has a simulator.
 func NewWaiver(self roster.RelayID, simulates bool, peers rpc.Peers, members func() *roster.Roster) *Waiver {
 	w := &Waiver{self: self, simulates: simulates, peers: peers, members: members}
 	w.trusts.Store(self, !simulates)
+	w.settled.Store(simulates)
 	askSimulates.Handle(peers, func(context.Context, roster.RelayID, struct{}) (bool, error) { return simulates, nil })
 	return w
 }
@@ -45,6 +49,16 @@ func (w *Waiver) IsGiven() bool {
 	})
 }
 
+// IsSettled is false only just after a start, when a bid should wait and not be refused.
+func (w *Waiver) IsSettled() bool { return w.settled.Load() }
+
+// Await returns once a bid need wait no longer.
+func (w *Waiver) Await(ctx context.Context) {
+	for ok := true; ok && !w.IsSettled() && !w.IsGiven(); {
+		ok = wait.For(ctx, firstPause/5)
+	}
+}
+
 // Run asks each voter apart, so that a dead one holds up no bid.
 func (w *Waiver) Run(ctx context.Context) {
 	if w.simulates {
@@ -53,7 +67,11 @@ func (w *Waiver) Run(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	var busy sync.Map
-	for ok := true; ok; ok = wait.For(ctx, firstPause) {
+	defer w.settled.Store(true)
+	for ok, began := true, time.Now(); ok; ok = wait.For(ctx, firstPause) {
+		if !w.IsSettled() && (w.IsGiven() || time.Since(began) > survey.Patience) {
+			w.settled.Store(true)
+		}
 		for _, id := range w.members().AllVoters() {
 			if _, asked := busy.LoadOrStore(id, nil); !asked && id != w.self {
 				calls.Go(func() { w.ask(ctx, id); busy.Delete(id) })
