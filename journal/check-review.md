@@ -793,3 +793,7 @@ These await a second reader. [sales.md](sales.md) has the design.
 | `TestAGloasBodyNamesAKnownForkOrNone` | Now `TestAGloasBodyNamesAKnownFork`. A missing header must get 400, where it had to pass |
 | `TestFloodsKeepNobodyOut` | Forged Gloas blocks now name their fork, so that they still reach the signature check |
 | The tester's F1, F6 and F7 | Their builder preferences had no version header. A copy adds it, and changes nothing else |
+
+## Short slots' release deadline
+
+`TestABlockThatIsOnItsWayIsNotCalledRejected` moved from 2 s to 6 s slots, since its retries no longer fit before attestations, and its mutant survived. The mutant of a Gloas block's lateness was masked in the same way, so it has a new story, and the old one stays.
