@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
@@ -69,18 +71,7 @@ func TestEmptyDisksOnAnOldFileFoundNothingWithoutTheCommand(t *testing.T) {
 
 // The voter was down as its seat moved, and the others have since lost their disks. Only its follower knows who voted last.
 func TestNoNetworkIsFoundedAgainOverAFollowerThatVotedLast(t *testing.T) {
-	const follower = 1
-	n := startNetwork(t, "chain.slot_length=2s", "network.relays_per_region=2", "network.regions=['us-east','us-west','eu-west']", "relay.replace_after=4s")
-	n.breakNow(t, scenario.Kill, "us-east-1")
-	n.awaitStatus(t, follower, func(s status.Status) bool { return s.Voter })
-	startFollower := n.breakNow(t, scenario.Kill, "us-east-2")
-	startOthers := n.breakNow(t, scenario.Wipe, "us-west", "eu-west")
-
-	sh := &shell{t: t, dir: filepath.Join(n.Dir, "us-east-1"), temp: t.TempDir()}
-	sh.write("../roster.toml", sh.run("roster refound --from ../roster.toml"))
-	for _, name := range []string{"us-east-1", "us-east-2"} {
-		require.NoError(t, os.Remove(filepath.Join(n.Dir, name, "data", "rosters.json")))
-	}
+	n, sh, startFollower, startOthers := demoteAtAFounding(t)
 	require.NoError(t, startOthers())
 	var log bytes.Buffer
 	voter := sh.command("relay", "--config", "relay.toml")
@@ -96,4 +87,38 @@ func TestNoNetworkIsFoundedAgainOverAFollowerThatVotedLast(t *testing.T) {
 	require.NoError(t, startFollower())
 	require.Error(t, voter.Wait())
 	assert.Contains(t, log.String(), "us-east-2 may have the last copies")
+}
+
+// demoteAtAFounding stops every relay, and writes a new network's roster in which the follower is the one that voted last.
+func demoteAtAFounding(t *testing.T) (n *network, sh *shell, startFollower, startOthers func() error) {
+	t.Helper()
+	const follower = 1
+	n = startNetwork(t, "chain.slot_length=2s", "network.relays_per_region=2", "network.regions=['us-east','us-west','eu-west']", "relay.replace_after=4s")
+	n.breakNow(t, scenario.Kill, "us-east-1")
+	n.awaitStatus(t, follower, func(s status.Status) bool { return s.Voter })
+	startFollower = n.breakNow(t, scenario.Kill, "us-east-2")
+	startOthers = n.breakNow(t, scenario.Wipe, "us-west", "eu-west")
+
+	sh = &shell{t: t, dir: filepath.Join(n.Dir, "us-east-1"), temp: t.TempDir()}
+	sh.write("../roster.toml", sh.run("roster refound --from ../roster.toml"))
+	for _, name := range []string{"us-east-1", "us-east-2"} {
+		require.NoError(t, os.Remove(filepath.Join(n.Dir, name, "data", "rosters.json")))
+	}
+	return n, sh, startFollower, startOthers
+}
+
+func TestEmptyVotersFoundNothingOverAFollowerThatVotedLast(t *testing.T) {
+	n, sh, _, startOthers := demoteAtAFounding(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(sh.dir, "data")))
+	require.NoError(t, startOthers())
+	voter := sh.command("relay", "--config", "relay.toml")
+	require.NoError(t, voter.Start())
+	t.Cleanup(func() { _, _ = voter.Process.Kill(), voter.Wait() })
+	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Ready || strings.Contains(s.Roster.Note, "us-east-2") })
+	time.Sleep(3 * n.eth.SlotDuration)
+	var breach error
+	if n.call(t, usEast, "/relay/v1/data/bidtraces/builder_blocks_received?slot=1", jsonType, nil).status == http.StatusOK {
+		breach = errors.New("the voters vouch for a slot of the old network, whose last voter they have not heard")
+	}
+	knownbug.Expect(t, "X8", breach)
 }

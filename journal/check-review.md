@@ -797,3 +797,16 @@ These await a second reader. [sales.md](sales.md) has the design.
 ## Short slots' release deadline
 
 `TestABlockThatIsOnItsWayIsNotCalledRejected` moved from 2 s to 6 s slots, since its retries no longer fit before attestations, and its mutant survived. The mutant of a Gloas block's lateness was masked in the same way, so it has a new story, and the old one stays.
+
+## Second reading of suspects, A34, X8 and short slots
+
+The reader was a model that wrote none of these changes. Its own changes, in the right column, await another.
+
+| Change | Verdict | What was done |
+|---|---|---|
+| `P7-stands` allows a suspect whose block was valid, or of whom other relays do not know yet | The text demands both: a builder is suspect once a quorum's nodes lack its payload | Kept |
+| It also allowed that for 700 ms after a node showed the import, and without end in a storm or a cut | **A new excuse.** An import clears the builder, and P7 gives no time | Removed. A seed that passes a bid over while that news travels will now fail. Two new mutants break `P7-stands` on a real suspicion, in `TestOnlyASuspectIsPassedOverAndOnlyUntilItIsCleared` |
+| A34's test | **Less strict,** and the part that remains had no row | The row is back, with a test that is expected to fail |
+| X8's test | As strict where a voter keeps its folder. Voters with empty disks had no row | The same. The two tests share their set-up, and the first one's assertions are unchanged |
+| Three stories in 6 s slots | Their faults and assertions are the same, and `P6-secret` is stricter. They no longer cover 2 s slots, where the time that they need ends after attestations are due | Kept |
+| The two gaps in E21's fix | Both are wrong answers, and both show in the simulator | Listed as [E27](bugs/e27-joined-ceilings.md) and [E28](bugs/e28-lowering-on-a-lone-parent.md) |

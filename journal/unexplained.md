@@ -27,6 +27,8 @@ Two fresh seeds of c3ed6385, 1000041003268 and 1125041000040, fail `available` f
 Of 6,000 fresh seeds up to 0fd22c13, 4,500 had replaceable bids and 2,000 of those collateral too. None of those failed. Two of the other 1,500 fail `available` at 0fd22c13, and were not traced.
 In 1000054001373 a bid on wrong attributes got 503 and the parent was then refused, which looks like C6. In 1000054000903 no node was known to build on a parent.
 Seeds 1750088000063 and 1750088000193 fail it at 9797f15a, as "beacon nodes disagree". All four fail without [the fix to P2](bugs/p2-root-supposed-gone.md) too.
+Seed 1000054000903 fails at the same instant in v0.6.1, so it is not new. Relay C2's node announced a wrong root for the parent during a reorg, and C2 refused a bid on the right one 420 ms later. Why it did is not traced.
+The other three pass at 8d5de0be and in v0.6.1, which shows nothing if they play differently there.
 
 ## Small faults that a tester found with the manual alone
 

@@ -18,3 +18,5 @@ Doubting only that pack's slot was not built. A pack that has lost its first rec
 
 That one slot is refused until the third region returns, as is a query by builder that reaches it. With one sync, a torn last record leaves the same bytes as an acknowledged one that was then damaged.
 So the old test and `TestALossJustAfterACrashIsNoticed` asked for opposite answers on one disk. It is now `TestAPowerCutDuringAPutPutsOnlyItsSlotInDoubt`, with `TestAPowerCutDuringAWriteLeavesEveryOtherSlotListed`.
+
+That refusal is still open, and `TestTheSlotThatWasBeingWrittenIsListedAfterAPowerCut` is expected to fail.

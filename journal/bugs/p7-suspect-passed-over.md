@@ -10,4 +10,4 @@
 P7 passes over a suspect's bid, and a builder is [suspect](../../docs/dev/chain.md#judging-a-payload) from when a quorum's nodes lack its payload. So each answer kept the promise.
 The check asked something else: that the block be invalid, and that every running relay know. No relay can be sure of the second, since one that is cut off never knows.
 
-**The product is unchanged.** It could meet the old check only by refusing in place of passing over, which sells nothing. The check now goes by the promise, and [awaits a second reader](../check-review.md#ceilings-fates-and-suspects). The three seeds pass it at their commits.
+**The product is unchanged.** It could meet the old check only by refusing in place of passing over, which sells nothing. The check now goes by the promise, and the three seeds passed it at their commits. [A second reader](../check-review.md#second-reading-of-suspects-a34-x8-and-short-slots) then took out its allowance for news of an import.

@@ -23,3 +23,5 @@ That is `TestADemotedVotersBidsAreNotDenied`, which is expected to fail.
 A new network has no such folder, and waits for no follower. `TestNoNetworkIsFoundedAgainOverAFollowerThatVotedLast` plays the tester's case on running relays, and replaces the test above, which had no founding in it.
 
 The cost is that a follower which never starts must be left out of the new roster. If every voter has an empty disk, nothing tells the founding from a new network's. A network of one voter has no peer to hold back.
+
+So X8 is still open for voters with empty disks. `TestEmptyVotersFoundNothingOverAFollowerThatVotedLast` is expected to fail: on running relays they answer 200 for an old slot while that follower is down. It stores no bid first.

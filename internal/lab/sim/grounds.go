@@ -36,15 +36,10 @@ func (w *world) nobodyMaySell(b *bid) bool {
 }
 
 // isSuspectAt reports whether a relay holds a bid's builder suspect, and rightly: a quorum's nodes
-// have lacked its payload of the slot before, and no news of an import can be counted on to have come.
+// have lacked its payload of the slot before, and no node has shown it imported.
 func (w *world) isSuspectAt(p *process, b *bid) bool {
 	return p.grounds(b.Bid).LastSlot.Bars(b.Key, b.Rank.Builder) != nil && slices.ContainsFunc(slices.Collect(maps.Values(w.ledger.blocks)), func(signed *block) bool {
-		return signed.Slot+1 == b.Key.Slot && signed.BlockHash != b.Key.Parent && w.underSomeRoster(only(signed.blamedBy...), most) && !w.mustKnowOfImport(p, signed) &&
+		return signed.Slot+1 == b.Key.Slot && signed.BlockHash != b.Key.Parent && w.underSomeRoster(only(signed.blamedBy...), most) && signed.importer == nil &&
 			slices.ContainsFunc(w.ledger.byBlock[signed.BlockHash], func(sold *bid) bool { return sold.Rank.Builder == b.Rank.Builder })
 	})
-}
-
-func (w *world) mustKnowOfImport(p *process, signed *block) bool {
-	at := signed.importedAt
-	return signed.importer != nil && w.now > at+newsTime && w.side(p.relay, at)(signed.importer.relay) && w.net.stormy.absentSince(at) && !w.net.off
 }

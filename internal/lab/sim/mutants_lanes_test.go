@@ -18,6 +18,8 @@ var lanesMutants = []mutant{
 	{"a bid is replaced only by a later step", TrueFate, "register/past.go", "compareTo(r.steps[i], bid) > 0", "compareTo(r.steps[i], bid) >= 0"},
 	{"a firm bid is never called replaced", TrueFate, "window/lanes.go", " && bid.Sequence != 0 {", " {"},
 	{"a bid in doubt gives way", Stands, "lanes/cuts.go", "k.passOver()", ""},
+	{"a suspect that is cleared stands again", Stands, "delivery/suspect.go", "c.cleared || c.isImported(s.Root), s}", "false, s}"},
+	{"a suspect's rivals are not passed over", Stands, "delivery/suspect.go", "s.Builder == builder && ", ""},
 	{"a bid in doubt is not cut", Stands, "delivery/grounds.go", "g.Builder.Serve(bid) != nil", "g.WhyNotSell(bid) != nil"},
 	{"a stake that has stopped backs no bid", Stands, "delivery/grounds.go", "p.Staked && p.Stake.Stopped()", "false"},
 	{"a bid must fit its branch's preferences", Stands, "delivery/grounds.go", "return p.OtherWishes", "return nil"},

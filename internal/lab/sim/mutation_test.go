@@ -22,6 +22,8 @@ import (
 var stories = map[string]string{
 	"a reply has the steps beneath a pledge":               "TestAStreamDropsAReplacedBidThoughAPledgeHidesItsReplacement",
 	"a bid in doubt gives way":                             "TestABidInDoubtIsPassedOverAndThenStandsAgain",
+	"a suspect that is cleared stands again":               "TestOnlyASuspectIsPassedOverAndOnlyUntilItIsCleared",
+	"a suspect's rivals are not passed over":               "TestOnlyASuspectIsPassedOverAndOnlyUntilItIsCleared",
 	"a bid in doubt is not cut":                            "TestABidInDoubtIsPassedOverAndThenStandsAgain",
 	"a stake that has stopped backs no bid":                "TestABidInDoubtIsPassedOverAndThenStandsAgain",
 	"a bid must fit its branch's preferences":              "TestABidInDoubtIsPassedOverAndThenStandsAgain",

@@ -3,12 +3,14 @@ package sim
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -331,4 +333,62 @@ func TestARefusalThatWaitsIsATask(t *testing.T) {
 		require.Nil(t, b.refusal)
 		require.Positive(t, entry.process.node.Status(entry.clocks()).Tasks)
 	})
+}
+
+// raiseWhileSimulated has raises refused at one relay while another checks a bid that none of them lowers.
+func (s story) raiseWhileSimulated(raises uint64) error {
+	key, refusing := s.open(1), s.follower(euNorth)
+	s.replacing, s.simulation = true, 1500*ms
+	s.runFor(settleTime)
+	s.offer(s.unfitBid(key, 100, 2), refusing)
+	kept := s.sequence(s.newBid(key, 101, 2))
+	s.offer(kept, s.follower(usEast))
+	for i := range raises {
+		s.runFor(10 * ms)
+		s.offer(s.unfitBid(key, 102+10*i, 2), refusing)
+	}
+	s.runFor(3 * time.Second)
+	if a := s.header(s.follower(euWest), key); s.ledger.find(a.Bid) != kept {
+		s.violations = slices.DeleteFunc(s.violations, func(v Violation) bool { return v.Property == Stands })
+		return fmt.Errorf("the answer was %v, though nothing lowered %v", s.outcome(a), kept)
+	}
+	return nil
+}
+
+func TestManyRefusedRaisesEndNoBidThatAnotherRelayIsSimulating(t *testing.T) {
+	var breach error
+	tellInSlotsOf(t, 12*time.Second, func(s story) { require.NoError(t, s.raiseWhileSimulated(15)) })
+	tellInSlotsOf(t, 12*time.Second, func(s story) { breach = s.raiseWhileSimulated(20) })
+	knownbug.Expect(t, "E27", breach)
+}
+
+// lowerOnALoneParent has a lowering refused by a relay that has refused offers on other parents with no auction.
+func (s story) lowerOnALoneParent(others int) error {
+	s.open(1)
+	s.runFor(settleTime)
+	s.replacing, s.simulation = true, 1500*ms
+	key, first, second := s.newKey(1), s.follower(usEast), s.follower(euNorth)
+	for range others {
+		require.Equal(s.t, auction.Malformed, s.answerTo(s.unfitBid(s.newKey(1), 10, 3), second))
+	}
+	s.announce(key, only(first))
+	s.runFor(50 * ms)
+	high := s.sequence(s.newBid(key, 500, 2))
+	s.offer(high, first)
+	require.Equal(s.t, auction.Malformed, s.answerTo(s.unfitBid(key, 100, 2), second))
+	s.stop(second, crash, 500*ms)
+	s.reorg(key)
+	s.runFor(2 * time.Second)
+	if s.ledger.find(s.header(s.follower(euWest), key).Bid) == high {
+		s.violations = slices.DeleteFunc(s.violations, func(v Violation) bool { return v.Property == Replaced })
+		return fmt.Errorf("%v was served after its lowering was refused", high)
+	}
+	return nil
+}
+
+func TestARefusedLoweringEndsABidOnAParentThatOnlyItsOwnRelayKnows(t *testing.T) {
+	var breach error
+	tellInSlotsOf(t, 12*time.Second, func(s story) { require.NoError(t, s.lowerOnALoneParent(0)) })
+	tellInSlotsOf(t, 12*time.Second, func(s story) { breach = s.lowerOnALoneParent(8) })
+	knownbug.Expect(t, "E28", breach)
 }

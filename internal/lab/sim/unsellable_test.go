@@ -196,3 +196,24 @@ func TestAPledgeThatWasLoweredIsNotStreamedOnceItPasses(t *testing.T) {
 		require.Same(t, low, streamed)
 	})
 }
+
+// The doubt is a real one here, and P7-stands alone judges the answers.
+func TestOnlyASuspectIsPassedOverAndOnlyUntilItIsCleared(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		signed, imported := s.blockToSend(), false
+		signed.importedBy = func(*relay) bool { return imported }
+		key, entry := s.open(2), s.follower(usEast)
+		next := s.store(key, 50, signed.bid.builder+1, entry)
+		s.store(key, 10, signed.bid.builder+2, entry)
+		best := s.store(key, 100, signed.bid.builder, entry)
+		s.deliver(signed, entry, true)
+		s.runFor(2 * time.Second)
+		served := []*bid{s.ledger.find(s.header(entry, key).Bid)}
+		imported = true
+		s.runFor(2 * time.Second)
+		served = append(served, s.ledger.find(s.header(entry, key).Bid))
+		if len(s.violations) == 0 {
+			require.Equal(t, []*bid{next, best}, served)
+		}
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
@@ -191,21 +192,10 @@ func TestAVoterThatDoubtsItsBidsStillAnswersForRecordedSlots(t *testing.T) {
 	n.requireRefused(auction.Unavailable, inSlot(closedSlot))
 }
 
-// This was A34.
+// This is the part of A34 that is fixed.
 func TestAPowerCutDuringAWriteLeavesEveryOtherSlotListed(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		n, disk := aging{newNetwork(t), t, 0}, vfs.NewCrashableMem()
-		r := n.relays[0]
-		r.config.Store = storetest.Open(t, store.Options{FS: disk})
-		require.True(t, r.hasAllBids())
-		n.bid(950, 0, 10, 0, 2)
-		n.bid(951, 0, 20, 0, 2)
-		crashed := disk.CrashClone(vfs.CrashCloneCfg{})
-		loseOpenPackOf(t, crashed, n.bid(951, 0, 20))
-		r.config.Store = storetest.Open(t, store.Options{FS: crashed})
-		n.refilling[0].Store(true)
-		n.links.SetDown(true, 2)
-		n.record()
+		n := cutPowerDuringAWrite(t)
 		require.Equal(t, []int64{10}, n.find(Received, inSlot(950)))
 		require.Empty(t, n.find(Received, inSlot(952)))
 		n.requireRefused(auction.Unavailable, inSlot(951))
@@ -373,4 +363,34 @@ func FuzzSheets(f *testing.F) {
 			require.Equal(t, both, union(both, a))
 		}
 	})
+}
+
+// cutPowerDuringAWrite strikes as a bid of slot 951 is stored, and then takes a region down.
+func cutPowerDuringAWrite(t *testing.T) aging {
+	t.Helper()
+	n, disk := aging{newNetwork(t), t, 0}, vfs.NewCrashableMem()
+	r := n.relays[0]
+	r.config.Store = storetest.Open(t, store.Options{FS: disk})
+	require.True(t, r.hasAllBids())
+	n.bid(950, 0, 10, 0, 2)
+	n.bid(951, 0, 20, 0, 2)
+	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
+	loseOpenPackOf(t, crashed, n.bid(951, 0, 20))
+	r.config.Store = storetest.Open(t, store.Options{FS: crashed})
+	n.refilling[0].Store(true)
+	n.links.SetDown(true, 2)
+	n.record()
+	return n
+}
+
+func TestTheSlotThatWasBeingWrittenIsListedAfterAPowerCut(t *testing.T) {
+	var breach error
+	bubble.Test(t, func(t *testing.T) {
+		n, q := cutPowerDuringAWrite(t), All(Received)
+		inSlot(951)(&q)
+		if _, breach = n.relays[follower].Find(n.Context(), q); breach != nil {
+			requireRefusal(t, breach, auction.Unavailable)
+		}
+	})
+	knownbug.Expect(t, "A34", breach)
 }
