@@ -1,6 +1,9 @@
 package auction
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // Cause tells apart the refusals of one code that relays act on differently. Forfeits store it, so no value may change.
 type Cause string
@@ -36,4 +39,16 @@ func CauseOfVerdict(words string) Cause {
 func (r Refusal) Because(cause Cause) *Refusal {
 	r.Cause = cause
 	return &r
+}
+
+// ofHashedBlock are verdicts that reth and geth reach only once a payload has been found to have its block hash.
+var ofHashedBlock = []string{
+	"mismatched block state root", "receipt root mismatch", "bloom filter mismatch", "evm reported invalid transaction", "base fee mismatch",
+	"invalid merkle root", "invalid receipt root", "invalid bloom", "invalid gas used", "could not apply tx", "invalid basefee",
+}
+
+// CondemnsEveryCopy reports whether a refusal is of the block that its builder signed. No forged payload, blob or wrong parent root can cause one.
+func (r *Refusal) CondemnsEveryCopy() bool {
+	words := strings.ToLower(r.Detail)
+	return r.Cause == InvalidBlock && slices.ContainsFunc(ofHashedBlock, func(phrase string) bool { return strings.Contains(words, phrase) })
 }

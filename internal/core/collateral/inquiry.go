@@ -75,8 +75,8 @@ func (q Inquiry) Conclude(e Evidence) (findings []host.Effect) {
 		case refusal.Code != auction.SimulationFailed:
 			return findings
 		case !e.AwaitsVerdict(q.Pledge): // the builder has been reinstated meanwhile
-		// Any other fault of another copy may be in a stranger's blobs.
-		case bid.ID == q.pledged, q.hasItsPayment(bid) && refusal.Cause == auction.Unpaid && !e.Underpays(bid):
+		// Any other fault of another copy may be in what a stranger sent, or come of a wrong guess at the root.
+		case bid.ID == q.pledged, bid.Rank == q.Rank && refusal.CondemnsEveryCopy(), q.hasItsPayment(bid) && refusal.Cause == auction.Unpaid && !e.Underpays(bid):
 			return append(findings, Forfeit{Bid: bid, Verdict: refusal.Detail, Cause: refusal.Cause})
 		}
 	}

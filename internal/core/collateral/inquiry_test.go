@@ -70,3 +70,26 @@ func TestAnyCopyAtALiensValueSpeaksForItsPayment(t *testing.T) {
 	require.Empty(t, conclude(true, true, passed), "the copy may name another payee")
 	require.Empty(t, conclude(false, true))
 }
+
+// Once every relay has restarted, none knows which copy was pledged, or on which parent root.
+func TestAVerdictOnTheBlockItselfProvesADebtWhicheverCopyWasRun(t *testing.T) {
+	sold := &auction.Bid{ID: auction.Hash{1}, Rank: auction.Rank{Value: auction.Wei(50)}}
+	rivals := &auction.Bid{ID: auction.Hash{2}, Rank: auction.Rank{Value: auction.Wei(51), Builder: auction.PublicKey{1}}}
+	conclude := func(bid *auction.Bid, words string) []host.Effect {
+		no := func(*auction.Bid) bool { return false }
+		return Inquiry{Pledge: sold.Pledge()}.Conclude(Evidence{
+			Staged: []*auction.Bid{bid}, Lost: no, Paid: no, Underpays: no,
+			AwaitsVerdict: func(auction.Pledge) bool { return true },
+			Simulate: func(*auction.Bid, auction.Hash) *auction.Refusal {
+				return auction.Refuse(auction.SimulationFailed, "%s", words).Because(auction.CauseOfVerdict(words))
+			},
+		})
+	}
+	for _, words := range []string{"mismatched block state root", "invalid merkle root (remote: 01 local: 02)", "could not apply tx 0: nonce too low", "EVM reported invalid transaction"} {
+		require.Equal(t, []host.Effect{Forfeit{Bid: sold, Verdict: words, Cause: auction.InvalidBlock}}, conclude(sold, words))
+		require.Empty(t, conclude(rivals, words), "another builder's bid of that block was not pledged")
+	}
+	for _, words := range []string{"block hash mismatch", "invalid transaction 0: rlp: too short", "invalid versionedHash at 0", "invalid blobs bundle", "unheard of"} {
+		require.Empty(t, conclude(sold, words), "a stranger's copy, or a wrong parent root, can cause %q", words)
+	}
+}
