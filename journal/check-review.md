@@ -810,3 +810,15 @@ The reader was a model that wrote none of these changes. Its own changes, in the
 | X8's test | As strict where a voter keeps its folder. Voters with empty disks had no row | The same. The two tests share their set-up, and the first one's assertions are unchanged |
 | Three stories in 6 s slots | Their faults and assertions are the same, and `P6-secret` is stricter. They no longer cover 2 s slots, where the time that they need ends after attestations are due | Kept |
 | The two gaps in E21's fix | Both are wrong answers, and both show in the simulator | Listed as [E27](bugs/e27-joined-ceilings.md) and [E28](bugs/e28-lowering-on-a-lone-parent.md) |
+
+## Second reading: takings, one relay's file, and the change-over's gap
+
+| Test | Verdict |
+|---|---|
+| `TestOnlyARunningRelayOfAnEarlierReleaseIsRestarted` | As strict. It demands the new advice in place of the old |
+| The change-over's helper `stopsAt` | By default it lists no duties and sees a checkpoint, so the earlier tests assert the same moments |
+| The mutant "only the relays' sales are takings" | It follows the moved line, and again counts blocks that others sold. Seed 1 catches it |
+| The simulator's stake world | It no longer says who sold another builder's block. So only `TestAChangeOfBuilderKeepsTheTakingsOfTheLast` covers a change of key |
+| The scripted chain's `devnet_stands_for` | Stricter, since a sale must now match by hash. No real chain has that field |
+| The treasury's rig, and `TestTheMembersMayRuleOutTrustInAnyFork` | The rig grants the new waiver, so old rows assert the same. A new line demands a refusal without it |
+| `TestANetworkIsNotFoundedAgainOnAProposalByDefault` | Only a call's signature changed |

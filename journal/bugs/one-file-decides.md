@@ -12,6 +12,6 @@
 `require_simulator` by default lost: a network with no simulator would stop selling at its upgrade, and one founded earlier would never get it.
 "No voter has one" lost too, since then one member that adds a simulator would stop the others.
 
-**Left.** A `simulators` URL whose server passes any block. With one at E, an invalid block won and 0.4 ETH of stake was lost, after which the stake stopped. Only a second relay's simulation would show it, which doubles the work and adds a crossing to every bid.
+**Open, as [J1](j1-one-simulator.md).** A `simulators` URL whose server passes any block. With one at E, an invalid block won and 0.4 ETH of stake was lost, after which the stake stopped. Only a second relay's simulation would show it, which doubles the work and adds a crossing to every bid.
 
 **Tests.** `TestOnlyAQuorumMayGoWithoutSimulators`, `TestOneRelaysFileBlocksNobodyThoughItsDiskIsNew`, `TestAnIgnoredEditStaysOutOfANewFounding` and `TestARelayWithANewDiskNamesNoWalletFromAnEditedFile`.
