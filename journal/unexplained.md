@@ -29,6 +29,10 @@ In 1000054001373 a bid on wrong attributes got 503 and the parent was then refus
 Seeds 1750088000063 and 1750088000193 fail it at 9797f15a, as "beacon nodes disagree". All four fail without [the fix to P2](bugs/p2-root-supposed-gone.md) too.
 Seed 1000054000903 fails at the same instant in v0.6.1, so it is not new. Relay C2's node announced a wrong root for the parent during a reorg, and C2 refused a bid on the right one 420 ms later. Why it did is not traced.
 The other three pass at 8d5de0be and in v0.6.1, which shows nothing if they play differently there.
+Of 1,000 fresh seeds from 1000099000000, none failed in either.
+
+Seed 250099000043 fails `progress` at 8d5de0be. In a slot of 1.2 s, a healed bare quorum gets a block 220 ms in, has its claim's votes 91 ms later, and never releases it.
+The likeliest cause is that short slots now release nothing after attestations are due, while `demandAuction` still wants any block that is not late delivered. That is not confirmed, and the check was left as it is.
 
 ## Small faults that a tester found with the manual alone
 
