@@ -53,3 +53,29 @@ tests:
     promql_expr_test:
       - {expr: 'count(count_over_time(ALERTS{alertstate="pending"}[15m]))', eval_time: 15m, exp_samples: [{labels: '{}', value: 5}]}
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[15m])', eval_time: 15m, exp_samples: []}
+
+  # Each check that shares an alert with others raises it alone.
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_problems{instance="a",check="link_lossy"}', values: '0x10 1x30'}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="TollgateLinkCut"}', eval_time: 9m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="TollgateLinkCut",alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: '{}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_problems{instance="a",check="edit_ignored"}', values: '0x10 1x30'}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="TollgateRelaysDiffer"}', eval_time: 9m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="TollgateRelaysDiffer",alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: '{}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_problems{instance="a",check="url_not_listed"}', values: '0x10 1x30'}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="TollgateRelaysDiffer"}', eval_time: 9m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="TollgateRelaysDiffer",alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: '{}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_problems{instance="a",check="beacon_node_outdated"}', values: '0x10 1x30'}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="TollgateBeaconNodeDown"}', eval_time: 9m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="TollgateBeaconNodeDown",alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: '{}', value: 1}]}

@@ -785,7 +785,7 @@ These await a second reader. [sales.md](sales.md) has the design.
 | The tester's two cases `upgrade`, and `second-start-marks` | Only their set-up and the wording of one refusal changed |
 | `TestOnlyARunningRelayOfAnEarlierReleaseIsRestarted` | Changed by this reader, and so awaits another: a stopped relay is told to start on the old release |
 
-## Heze's lists and the version header, awaiting a second reader
+## Heze's lists and the version header
 
 | Test | Change |
 |---|---|
@@ -793,6 +793,15 @@ These await a second reader. [sales.md](sales.md) has the design.
 | `TestAGloasBodyNamesAKnownForkOrNone` | Now `TestAGloasBodyNamesAKnownFork`. A missing header must get 400, where it had to pass |
 | `TestFloodsKeepNobodyOut` | Forged Gloas blocks now name their fork, so that they still reach the signature check |
 | The tester's F1, F6 and F7 | Their builder preferences had no version header. A copy adds it, and changes nothing else |
+
+A second reader read the diffs, and ran none of these.
+
+| Test | Verdict |
+|---|---|
+| The mock simulator | Stricter. With seven lists, `heze-fork` asks what it did before, so it shows nothing of a simulator that knows five |
+| `TestAGloasBodyNamesAKnownFork` | As strict. All three routes must refuse an unknown fork and a missing header, and accept `gloas` |
+| `TestFloodsKeepNobodyOut` | As strict. Without the header, its forged blocks would be refused more cheaply |
+| The tester's F1, F6 and F7 | As strict. One line of the harness differs, and it adds the header |
 
 ## Short slots' release deadline
 
