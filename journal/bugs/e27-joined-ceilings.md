@@ -7,3 +7,5 @@
 **Test.** `TestManyRefusedRaisesEndNoBidThatAnotherRelayIsSimulating` is expected to fail. With 16 refusals the bid is served, and with 21 the answer is no bid.
 
 **Not tried.** A lane that is full could answer `overloaded`, which promises nothing, and seek no ceiling for that offer. It would hide the true reason from the builder.
+A builder that raises past a limit would meet that in every slot, after 16 offers, and its gateway would then try each other relay. `TestABuilderThatRaisesPastALimitKeepsItsBidAndSwellsNoPull` forbids both that and more ceilings.
+Another way is to mark a joined ceiling, and have a relay answer `unavailable` for a bid that only such a one ends. The voters would also have to spare a bid that was acknowledged first.

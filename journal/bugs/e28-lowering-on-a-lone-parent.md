@@ -1,10 +1,12 @@
-# E28: a refused lowering can be missed on a parent that one relay knows
+# E28: a refused lowering could be missed on a parent that one relay knows
 
 **Found** in the design of [E21's fix](e21-lowering-overtaken.md), and shown in the simulator. It has not been shown on running relays.
 
-**Cause.** Only eight parents with no auction get ceilings, whichever builders named them. On a ninth the refusal is final once a quorum has known of no auction for 500 ms.
+**Cause.** Only eight parents with no auction get ceilings, whichever builders named them. On a ninth the refusal was final once a quorum has known of no auction for 500 ms.
 But the bid's own relay may know the auction, and still be checking the bid.
 
-**Test.** `TestARefusedLoweringEndsABidOnAParentThatOnlyItsOwnRelayKnows` is expected to fail. The refusing relay crashes after its answer. It passes if no other parent has a ceiling.
+**Fix.** In a slot that is on sale, a refusal is final only with a ceiling. One that finds no room gets `unavailable`. A bid for a slot that is far off still gets its true reason.
 
-**Not tried.** A refusal that can get no ceiling could be `unavailable`. A bid for a slot that is far off would then never get its true reason.
+**Test.** `TestARefusedLoweringEndsABidOnAParentThatOnlyItsOwnRelayKnows`, with a mutant. It now also passes if the ninth parent's refusal is `unavailable`, which tells the builder to send it again.
+
+**Cost.** Once refused offers have named eight unknown parents, a replaceable bid on another waits 2 s for `unavailable`, where it got `unknown_parent`.

@@ -74,7 +74,11 @@ func (k *Keeper) takesCeilings(l *lane) bool {
 			room--
 		}
 	}
-	return room > 0 && l.key.Slot >= k.window.Oldest() && k.node.MayTakeBids(l.key.Slot)
+	return room > 0 && k.isOnSale(l.key.Slot)
+}
+
+func (k *Keeper) isOnSale(slot auction.Slot) bool {
+	return slot >= k.window.Oldest() && k.node.MayTakeBids(slot)
 }
 
 // seek starts a round for the ceilings that a lane wants, unless one is under way for them.

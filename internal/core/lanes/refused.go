@@ -71,10 +71,10 @@ func (l *lane) hasEnded(offer Offer) bool {
 	return offer.Sequence <= l.confirmed || l.ceilings.imply(offer.ceiling())
 }
 
-// isSettled reports whether a refusal may be given. With no ceiling, a quorum must still know of no auction
-// once any earlier bid has stopped waiting for one.
+// isSettled reports whether a refusal may be given. For a slot that is not on sale, a quorum must still know
+// of no auction once any earlier bid has stopped waiting for one. In any other, some relay alone may know the parent.
 func (k *Keeper) isSettled(l *lane, r refusal) bool {
-	return l.hasEnded(r.Offer) || !k.takesCeilings(l) && k.node.FreshAt(l.key.Slot) >= r.arrived+ParentPatience
+	return l.hasEnded(r.Offer) || !k.isOnSale(l.key.Slot) && k.node.FreshAt(l.key.Slot) >= r.arrived+ParentPatience
 }
 
 // disown gives the refusals that are due, and seeks the ceilings that refused offers need.

@@ -20,6 +20,7 @@ import (
 
 // stories names the test that catches a rule's mutant, where random seeds seldom do.
 var stories = map[string]string{
+	"a refusal with no room for a ceiling is not final":    "TestARefusedLoweringEndsABidOnAParentThatOnlyItsOwnRelayKnows",
 	"a reply has the steps beneath a pledge":               "TestAStreamDropsAReplacedBidThoughAPledgeHidesItsReplacement",
 	"a bid in doubt gives way":                             "TestABidInDoubtIsPassedOverAndThenStandsAgain",
 	"a suspect that is cleared stands again":               "TestOnlyASuspectIsPassedOverAndOnlyUntilItIsCleared",

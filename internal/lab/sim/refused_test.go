@@ -375,20 +375,22 @@ func (s story) lowerOnALoneParent(others int) error {
 	s.runFor(50 * ms)
 	high := s.sequence(s.newBid(key, 500, 2))
 	s.offer(high, first)
-	require.Equal(s.t, auction.Malformed, s.answerTo(s.unfitBid(key, 100, 2), second))
+	if told := s.answerTo(s.unfitBid(key, 100, 2), second); others > 0 && told == auction.Unavailable {
+		return nil // its builder will send it again
+	} else if told != auction.Malformed {
+		return fmt.Errorf("the lowering got %s", told)
+	}
 	s.stop(second, crash, 500*ms)
 	s.reorg(key)
 	s.runFor(2 * time.Second)
 	if s.ledger.find(s.header(s.follower(euWest), key).Bid) == high {
-		s.violations = slices.DeleteFunc(s.violations, func(v Violation) bool { return v.Property == Replaced })
-		return fmt.Errorf("%v was served after its lowering was refused", high)
+		s.violate(Replaced, "%v was served after its lowering was refused", high)
 	}
 	return nil
 }
 
 func TestARefusedLoweringEndsABidOnAParentThatOnlyItsOwnRelayKnows(t *testing.T) {
-	var breach error
-	tellInSlotsOf(t, 12*time.Second, func(s story) { require.NoError(t, s.lowerOnALoneParent(0)) })
-	tellInSlotsOf(t, 12*time.Second, func(s story) { breach = s.lowerOnALoneParent(8) })
-	knownbug.Expect(t, "E28", breach)
+	for _, others := range []int{0, 8} {
+		tellInSlotsOf(t, 12*time.Second, func(s story) { require.NoError(t, s.lowerOnALoneParent(others)) })
+	}
 }
