@@ -115,9 +115,11 @@ func (f *feed) apply(network *eth.Network, topic string, data []byte) error {
 	return nil
 }
 
-func (f *feed) announce(a eth.Attributes) {
+func (f *feed) announce(a eth.Attributes) { f.open(a, false) }
+
+func (f *feed) open(a eth.Attributes, carried bool) {
 	a.Proposer, f.built = f.keyOf(a.ProposerIndex), &a
-	f.Announce(feeds.Announcement{Opening: a.Opening(), Root: a.ParentRoot, Number: a.ParentNumber})
+	f.Announce(feeds.Announcement{Opening: a.Opening(), Root: a.ParentRoot, Number: a.ParentNumber, Carried: carried})
 }
 
 // carryOver takes the first news of a slot's block. If that is late, the next proposer may reorg it, and from Gloas on a node that has
@@ -132,7 +134,7 @@ func (f *feed) carryOver(network *eth.Network, slot auction.Slot, block auction.
 	a := *f.built
 	a.Slot, a.ProposerIndex = slot+1, f.duties[next].Index
 	a.Timestamp = uint64(network.SlotStart(a.Slot).Unix()) //nolint:gosec // after genesis
-	f.announce(a)
+	f.open(a, true)
 }
 
 // reopen notes a gap in the node's events.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
@@ -79,7 +80,10 @@ func TestEachFaultHasItsProblemsAndNoOthers(t *testing.T) {
 		"this disk filling":           {func(s *Status) { *s.Disk.LastsSeconds = 3600 }, nil, []string{"disk_filling"}, nil},
 		"this beacon node down":       {loseBeaconNode, nil, []string{"beacon_node_down"}, nil},
 		"this beacon node behind":     {func(s *Status) { s.BeaconNodes[0].Slot = 5 }, nil, []string{"beacon_node_down"}, nil},
-		"this beacon node on a fork":  {func(s *Status) { s.Recent.BeaconNodesAstray = &Mishap{} }, nil, []string{"beacon_node_astray"}, nil},
+		"this beacon node outdated": {func(s *Status) {
+			s.Rules, s.BeaconNodes[0].Rules = eth.Rules{eth.NoAttesterSlashings: 5}, eth.Rules{}
+		}, nil, []string{"beacon_node_outdated"}, nil},
+		"this beacon node on a fork": {func(s *Status) { s.Recent.BeaconNodesAstray = &Mishap{} }, nil, []string{"beacon_node_astray"}, nil},
 		"every beacon node down": {func(s *Status) {
 			loseBeaconNode(s)
 			s.Regions[0].VotersPublishing, s.Regions[1].VotersPublishing, s.Regions[2].VotersPublishing = 0, 0, 0
