@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/attestantio/go-eth2-client/spec/electra"
+	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
@@ -52,4 +54,23 @@ func TestAnOutdatedBeaconNodeGivesNoPayloadAway(t *testing.T) {
 	s := n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Problems.Has("beacon_node_outdated") })
 	require.Contains(t, fmt.Sprint(s.Problems), n.BeaconURL(usEast)+" lacks ATTESTER_SLASHINGS_DISABLED_EPOCH = 0")
 	require.False(t, n.awaitStatus(t, tokyo, func(status.Status) bool { return true }).Problems.Has("beacon_node_outdated"))
+}
+
+func TestARestartedRelayLearnsARuleFromThoseThatHeardIt(t *testing.T) {
+	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s")
+	n.Feed(tokyo).SetRules(eth.Rules{eth.NoAttesterSlashings: 0})
+	n.awaitStatus(t, euWest, func(s status.Status) bool { return s.Rules.From(eth.NoAttesterSlashings) == 0 })
+	n.breakNow(t, scenario.Kill, "tokyo-1")
+	require.NoError(t, n.breakNow(t, scenario.Kill, "us-east-1")())
+	n.awaitReady(t, usEast)
+
+	a, bid := n.winSlot(t, usEast)
+	vote := &gloas.IndexedAttestation{AttestingIndices: []uint64{1}, Data: &phase0.AttestationData{Source: &phase0.Checkpoint{}, Target: &phase0.Checkpoint{}}}
+	block := bid.SignBlock(n.eth, a)
+	block.Message.Body.AttesterSlashings = []*gloas.AttesterSlashing{{Attestation1: vote, Attestation2: vote}}
+	block.Sign(n.eth, ethtest.Validator(int(a.ProposerIndex)))
+	answer := n.insist(t, usEast, beaconBlocks, sszType, block.SSZ())
+	answer.require(t, http.StatusBadRequest)
+	require.Contains(t, string(answer.body), "EIP-8560")
+	n.requireNoEnvelope(t, bid)
 }

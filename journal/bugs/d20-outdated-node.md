@@ -12,10 +12,15 @@
 | Each relay applies its own nodes' rules | The block is sent to the outdated relay | Not enough |
 | Publish through no node that lacks a rule which another has | One node with a wrong key then stops every sale | No |
 | Carry the rule in gossip | Never, but it adds a field to every reply and checkpoint, for a block that mainnet has had once in 28,000 slots | No |
-| **Know the public chains' epochs, and ask the voters when such a block comes** | The only node with the rule is a follower's or is out of reach, on a chain that is not public | Chosen |
+| **Know the public chains' epochs, and ask the voters when such a block comes** | The only node with the rule is a follower's, or no voter in reach has heard from it, on a chain that is not public | Chosen |
 
 Every block is checked as it is authenticated, whether it came from its proposer or from a node. A relay that publishes for a peer checks it again by what it knows itself.
 A block with a slashing that proves valid waits up to 500 ms for a voter that is down.
+
+**A second leak.** Voters first answered only for their own nodes. With the one upgraded voter cut off, a relay that had just restarted gave an envelope away, though its neighbour knew the rule.
+Voters now also say what they have heard. That counts for the block in hand and is not kept, or a wrong rule would outlive its node. `TestARestartedRelayLearnsARuleFromThoseThatHeardIt` got 202 before.
+
+**A wrong key costs stake.** On a chain without the rule, one node gave the key. A valid block with a slashing and the votes got no envelope, so 0.04 ETH of stake was lost and staked sales stopped. This is not mended.
 
 **What remains.** A later rule that this version does not know is only reported. Any key of a spec that ends in `_EPOCH` and is no fork's, count or constant is taken for one. The rule ends at Izar, which relays do not serve yet.
 

@@ -1,7 +1,8 @@
 // Package rules pools what all relays' beacon nodes know of consensus rules outside the fork schedule.
 //
 // One outdated node that takes a block is enough to give its payload away. So a relay applies a rule that any
-// voter's node has, before its own nodes see the block. A node with a wrong rule can then cost only blocks that break it.
+// voter's node has, before its own nodes see the block. A node with a wrong rule can then cost only blocks that break it,
+// and in Gloas the stake that was bid for one.
 package rules
 
 import (
@@ -30,11 +31,18 @@ const (
 	patience = auction.DeliveryTime / 2
 )
 
+// answer is a voter's word. Only Own is kept, or a wrong rule would go round the voters for ever.
+type answer struct {
+	Own eth.Rules `json:"own"`
+	// Known includes what it has heard from voters that the asker may not reach.
+	Known eth.Rules `json:"known"`
+}
+
 // Pool is safe for concurrent use.
 type Pool struct {
 	chain  *beacon.Client
 	roster func() *config.Roster
-	survey *survey.Survey[struct{}, eth.Rules]
+	survey *survey.Survey[struct{}, answer]
 
 	mu sync.Mutex
 	// heard has each voter's last answer, by its name.
@@ -44,7 +52,7 @@ type Pool struct {
 // New also has this relay answer its peers.
 func New(chain *beacon.Client, peers rpc.Peers, self roster.RelayID, members func() *config.Roster) *Pool {
 	p := &Pool{chain: chain, roster: members, heard: map[string]eth.Rules{}}
-	p.survey = survey.New(peers, self, method, func(context.Context, struct{}) eth.Rules { return chain.Rules() })
+	p.survey = survey.New(peers, self, method, func(context.Context, struct{}) answer { return answer{chain.Rules(), p.Known()} })
 	peers.SetUrgency(method, transport.Urgent)
 	return p
 }
@@ -67,8 +75,8 @@ func (p *Pool) Check(ctx context.Context, block *eth.SignedBlock) error {
 	if err := block.CheckRules(network, p.Known()); err != nil || !block.MayBreakRules() {
 		return err
 	}
-	answered := p.ask(ctx, p.voters())
-	if err := block.CheckRules(network, p.Known()); err != nil {
+	told, answered := p.ask(ctx, p.voters())
+	if err := block.CheckRules(network, told.With(p.Known())); err != nil {
 		return err
 	}
 	if !p.roster().Members().IsQuorum(func(id roster.RelayID) bool { return answered[id] }) {
@@ -99,17 +107,18 @@ func (p *Pool) voters() []config.Member {
 	return slices.DeleteFunc(slices.Clone(p.roster().Relays), func(m config.Member) bool { return !m.Voter })
 }
 
-func (p *Pool) ask(ctx context.Context, voters []config.Member) (answered map[roster.RelayID]bool) {
+func (p *Pool) ask(ctx context.Context, voters []config.Member) (told eth.Rules, answered map[roster.RelayID]bool) {
 	replies := p.survey.Ask(ctx, patience, voters, struct{}{})
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	answered = map[roster.RelayID]bool{}
 	for i, reply := range replies {
 		if reply.Answer != nil {
-			p.heard[reply.Relay], answered[voters[i].ID] = *reply.Answer, true
+			p.heard[reply.Relay], answered[voters[i].ID] = reply.Answer.Own, true
+			told = told.With(reply.Answer.Known)
 		}
 	}
-	return answered
+	return told, answered
 }
 
 // Gap is a rule that a node lacks, or starts later than others do.
