@@ -666,14 +666,21 @@ The silent mock nodes may have been one stall and not three, since a network's n
 
 ## Two roots on one parent hash
 
-These await a second reader.
-
 | Change | Reason |
 |---|---|
 | The simulator's `checkNotOverruled` and `checkServed` take a root's rivals from that root alone, if it shares its hash with another block of the same chain | Those are [two parents](late-blocks.md). Requests that name no root are judged as before, and `checkRootRefused` is new |
 | The simulator's Gloas proposers name a root that shares its hash | They named none. Late blocks have a new range of seeds, so that the old ones keep their chains |
 | `TestANodeThatSaysItDroppedEventsHasHadAGap` is replaced by two tests | It demanded that the stream end, which was [C18](bugs/c18-dropped-events.md). They demand the gap, the events after it, and a reorg inside it |
 | `TestAParentThatOnlyABackupEverHadIsNotServed` expects the word's root, and two tests of fork choice call the new reader | Their assertions are otherwise the same |
+
+A second reader (a model) found:
+
+- **`checkServed` is as strict for each root.** Requests with no root are judged as before.
+- **`checkNotOverruled` was idle on such roots.** It still asked `isTheAuction`, which takes the other root for a rival. In 500 late-block seeds, 323 bids were acknowledged on a root that a quorum held, and that test was true for none.
+  It now asks `settledOnRoot` too. The mutant "a quorum overrules a bid on each root" breaks no check without that, and `P3-attributes` with it. 800 seeds pass. That addition has had no second reader.
+- **Both now allow something new:** a root that only one region announces is sold on its word, though a quorum announces the same hash on the other root. That is [C20](bugs/c20-repeated-attributes.md).
+  No seed meets it, as `openLate` has every node announce both roots. The simulator does not run `carryOver` at all.
+- **The adapted tests are as strict.** The two that replace the test of dropped events demand more.
 
 ## Tests changed for the agreed settings
 

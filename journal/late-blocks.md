@@ -27,6 +27,7 @@ neither the RANDAO mix nor the expected withdrawals. It is not done for every bl
 **What is left.**
 
 - If N+1 begins an epoch, or N was timely but its proposer equivocated, the auction opens only if a node announces it.
+- The repeated attributes can be wrong, or for another parent than the late block's: [C20](bugs/c20-repeated-attributes.md).
 - A builder has one lane for a hash, so its replaceable bid on one root ends that on the other.
 - The top-bid stream shows one auction for a hash, the one last announced.
 - `tollgate check` names a parent by its hash alone, so it cannot judge a run with bids on both roots.

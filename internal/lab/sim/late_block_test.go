@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"runtime"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
@@ -135,7 +137,33 @@ func TestOneNodesWrongAttributesWinNothingOnALateBlocksParent(t *testing.T) {
 		high := l.newBid(wrong, 9, 1)
 		l.offer(high, l.follower(usWest))
 		l.runFor(2 * settleTime)
+		require.NotNil(t, high.refusal)
 		require.Equal(t, auction.WrongAttributes, high.refusal.Code)
 		l.eachProposerGets(right)
 	})
+}
+
+// One region has the block late, so its relays alone repeat their nodes' last attributes, which are wrong.
+func TestALateBlocksParentIsNotSoldOnOneNodesWrongAttributes(t *testing.T) {
+	var breach error
+	tellOn(t, threeVoters(1), func(s story) {
+		s.open(1)
+		s.runUntil(s.slotStart(1) + time.Second)
+		s.open(2)
+		s.runUntil(s.slotStart(2) + 3*time.Second)
+		full := s.newKey(3)
+		late := s.chain.on[full]
+		wrong := s.keyOn(3, late.builtOn, parent{chainBlock: late.parent, named: late.parent.root, wrong: true})
+		for _, r := range s.list(in(usWest)) {
+			r.tell(news{opened: wrong})
+		}
+		s.reorg(s.withPayload(full, false))
+		s.runFor(3 * settleTime)
+		s.offer(s.newBid(wrong, 9, 1), s.follower(usEast))
+		s.runFor(2 * settleTime)
+		if (lateBlock{story: s}).askOn(s.follower(usEast), wrong).Bid != nil {
+			breach = errors.New("a proposer got a bid on attributes that one region had wrong")
+		}
+	})
+	knownbug.Expect(t, "C20", breach)
 }

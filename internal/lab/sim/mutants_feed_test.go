@@ -23,6 +23,10 @@ var feedMutants = []mutant{
 		"slices.IndexFunc(held, t.QuorumAnnounces); at >= 0", "slices.IndexFunc(held, t.QuorumAnnounces); false",
 	},
 	{
+		"a quorum overrules a bid on each root", Attributes, "tips/roots.go",
+		"return func(tip *Tip) bool { return tip.holds(key) }", "return func(*Tip) bool { return t.any(func(tip *Tip) bool { return tip.holds(key) }) }",
+	},
+	{
 		"a quorum that corrects itself has backed no minority", Available, "tips/backed.go",
 		" || slices.Contains(tip.Corrected, key)", "",
 	},

@@ -79,6 +79,7 @@ var stories = map[string]string{
 	"a restart keeps both roots of a parent hash":          "TestALateBlocksParentIsServedThoughEveryRelayHasRestarted",
 	"a root that shares its hash goes with a reorg":        "TestNeitherRootOfALateBlockIsServedOnceAReorgTakesIt",
 	"a quorum's attributes are served on each root":        "TestOneNodesWrongAttributesWinNothingOnALateBlocksParent",
+	"a quorum overrules a bid on each root":                "TestOneNodesWrongAttributesWinNothingOnALateBlocksParent",
 	"a quorum that corrects itself has backed no minority": "TestASlotIsSoldAfterEveryNodeHasCorrectedItsAttributes",
 
 	"a reorg takes a node's own wrong root":                    "TestAWrongNodeThatIsFirstToSeeAReorgServesNothing",

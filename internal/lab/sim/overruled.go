@@ -25,7 +25,9 @@ func (w *world) checkNotOverruled(p *process, b *bid) {
 	}
 	rivals := w.rivals(b.Key)
 	if root := w.chain.on[b.Key].named; w.sharesHash(b.Key, root) {
-		rivals = w.onRoot(b.Key, root)
+		rivals, settled = w.onRoot(b.Key, root), func(rival auction.Key) bool {
+			return rival != b.Key && !w.ledger.reorged[rival] && (w.settledOn(p, rival) && w.quorumCouldTell(p, rival) || w.settledOnRoot(p, rival, since))
+		}
 	}
 	if !b.acked() && w.ledger.announcedAt[b.Key.Bare()] < since && w.steadySince(since) && slices.ContainsFunc(rivals, settled) {
 		w.violate(Attributes, "%v acknowledged %v, though a quorum announces other attributes", p, b)

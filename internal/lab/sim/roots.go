@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
@@ -72,6 +73,19 @@ func (w *world) isHeldOnRoot(key auction.Key) bool {
 	return w.inMostRegionsOf(members, holds, most) && !slices.ContainsFunc(w.onRoot(key, w.chain.on[key].named), func(rival auction.Key) bool {
 		return rival != key && w.inMostRegionsOf(members, only(w.ledger.announcers[rival]...), most)
 	})
+}
+
+// settledOnRoot reports whether a relay must know that a quorum holds an auction on a root that shares its hash.
+// settledOn cannot say, as it takes the announcement of the other root for a rival's.
+func (w *world) settledOnRoot(p *process, key auction.Key, since time.Duration) bool {
+	tells := func(r *relay) bool {
+		if !r.runningSince(since) || !r.feed.blockless.absentSince(since) || !r.feed.soundSince(since) || r.process.vouchesFrom > key.Slot {
+			return false
+		}
+		heldAt, held := r.process.view.heldSince[key]
+		return held && heldAt <= since && r.process.view.saidSince[key]
+	}
+	return p.runningSince(since) && w.isHeldOnRoot(key) && w.inMostRegionsOf(w.rosterOf(key.Slot).Members, tells, most)
 }
 
 // checkRootRefused judges the refusal of a bid or a proposer for its root. No root is refused that every node has announced, has on its chain, and is sound.
