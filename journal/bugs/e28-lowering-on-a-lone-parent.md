@@ -9,4 +9,7 @@ But the bid's own relay may know the auction, and still be checking the bid.
 
 **Test.** `TestARefusedLoweringEndsABidOnAParentThatOnlyItsOwnRelayKnows`, with a mutant. It now also passes if the ninth parent's refusal is `unavailable`, which tells the builder to send it again.
 
+**A second way in.** A builder has lanes on 32 parents at most at one relay. An offer on a 33rd was refused for good at once, with no lane and so no ceiling, and the simulator served the bid that it lowered.
+It now gets `overloaded`, as a valid bid there does. The test is `TestALoweringThatFindsNoLaneIsNotRefusedForGood`.
+
 **Cost.** Once refused offers have named eight unknown parents, a replaceable bid on another waits 2 s for `unavailable`, where it got `unknown_parent`.

@@ -42,6 +42,8 @@ func (k *Keeper) Decline(offer Offer, why *auction.Refusal) {
 			return other.Sequence <= offer.Sequence && !isAbove(&offer.Rank, &other.Rank) && (other.overtaken || !offer.overtaken)
 		}
 		l.declined = append(slices.DeleteFunc(l.declined[max(len(l.declined)+1-maxDeclined, 0):], covered), offer)
+	} else if offer.Trusted && k.isOnSale(offer.Key.Slot) && !slices.Contains(promiseNothing, why.Code) {
+		why = tooMany // with no lane it gets no ceiling, so the bid that it lowers may still be sold
 	}
 	if k.WakeAt(k.Now + reviewBeat); l == nil || !k.holds(l, offer, why, k.Now) {
 		k.Refuse(offer.Request, why)

@@ -394,3 +394,23 @@ func TestARefusedLoweringEndsABidOnAParentThatOnlyItsOwnRelayKnows(t *testing.T)
 		tellInSlotsOf(t, 12*time.Second, func(s story) { require.NoError(t, s.lowerOnALoneParent(others)) })
 	}
 }
+
+func TestALoweringThatFindsNoLaneIsNotRefusedForGood(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		s.open(1)
+		s.runFor(settleTime)
+		s.replacing, s.simulation = true, 1500*ms
+		key, first, second := s.newKey(1), s.follower(usEast), s.follower(euNorth)
+		for range 32 { // each takes one of the builder's lanes
+			s.offer(s.unfitBid(s.newKey(1), 10, 2), second)
+		}
+		s.announce(key, only(first))
+		s.runFor(50 * ms)
+		s.offer(s.sequence(s.newBid(key, 500, 2)), first)
+		told := s.answerTo(s.unfitBid(key, 100, 2), second)
+		s.reorg(key)
+		s.runFor(2 * time.Second)
+		s.header(s.follower(euWest), key)
+		require.Equal(t, auction.Overloaded, told)
+	})
+}
