@@ -848,3 +848,18 @@ The reader was a model that wrote none of these changes. Its own changes, in the
 | `TestABlockIsRecordedThoughSlowDisksLosePowerAsItIsPublished`, and its orphaned twin | They now demand a certain row, but their 500 ms syncs fit within the payload's 600 ms wait. With slower disks v0.6.1 took a row from the chain, and this release has none. So X11's expected failure now covers a block that is on the chain, where it covered an orphaned one |
 
 The other changed tests of sales and slots' records have not been read.
+
+## Second reading of a slow import, suspects, signed filters and E28
+
+The reader was a model that wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| `TestABlockThatIsOnItsWayIsNotCalledRejected` in 6 s slots | As strict. Its fault and assertions are the same, and its mutant breaks `true-rejection` |
+| The new story for the mutant of a Gloas block's lateness | As strict. The old story stays, and the mutant breaks `P6-secret` |
+| The mutant "a closed slot is no whole one" | It follows the moved line. Read, not run |
+| A bid waits for a restarted relay's waiver | The wait is about 2 s at most, and no fault was seen in reading. Its commit adds no test of it |
+| `isSuspectAt` | Stricter: the excuse now ends at the first import, and nothing replaces it. Both new mutants break `P7-stands` |
+| The tester's check of terms, refitted for signed filters | As strict. The kept list must bind beside the slot's own, and an older list whose command failed is no longer allowed. After a 503, any later list counts as the kept one. Its doctored slots are counted, and cannot fail a run. Read, not run |
+| E28's test | It now passes on `unavailable` for the ninth parent, which promises nothing, and it no longer drops `P7-replaced`. Its mutant is caught |
+| E28's fix | It missed an offer that finds no lane, which still broke `P7-replaced`. That is [mended](bugs/e28-lowering-on-a-lone-parent.md), and awaits another reader. E27 was still open |
