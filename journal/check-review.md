@@ -863,3 +863,7 @@ The reader was a model that wrote none of these changes.
 | The tester's check of terms, refitted for signed filters | As strict. The kept list must bind beside the slot's own, and an older list whose command failed is no longer allowed. After a 503, any later list counts as the kept one. Its doctored slots are counted, and cannot fail a run. Read, not run |
 | E28's test | It now passes on `unavailable` for the ninth parent, which promises nothing, and it no longer drops `P7-replaced`. Its mutant is caught |
 | E28's fix | It missed an offer that finds no lane, which still broke `P7-replaced`. That is [mended](bugs/e28-lowering-on-a-lone-parent.md), and awaits another reader. E27 was still open |
+
+## Taking out the repeated attributes
+
+`TestAGloasProposerThatReorgsALateBlockGetsItsBidAndEnvelope` lost its case with no announcement, and the feed's test of that case is now expected to fail, as C20. Both tested the code that was taken out. No second reader has checked this.

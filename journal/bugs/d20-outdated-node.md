@@ -22,6 +22,7 @@ Voters now also say what they have heard. That counts for the block in hand and 
 
 **A wrong key costs stake.** On a chain without the rule, one node gave the key. A valid block with a slashing and the votes got no envelope, so 0.04 ETH of stake was lost and staked sales stopped. This is not mended.
 
-**What remains.** A later rule that this version does not know is only reported. Any key of a spec that ends in `_EPOCH` and is no fork's, count or constant is taken for one. The rule ends at Izar, which relays do not serve yet.
+**What remains.** On a chain where the rule is not in force, one node with a wrong key has relays withhold the envelope of a valid block with a slashing. A tester (a model) lost a bid of stake so. It cannot happen on the three public chains. Letting a block with the votes past a rule that is not built in would mend it.
+A later rule that this version does not know is only reported. Any key of a spec that ends in `_EPOCH` and is no fork's, count or constant is taken for one. The rule ends at Izar, which relays do not serve yet.
 
 **Test.** `TestAnOutdatedBeaconNodeGivesNoPayloadAway`, on running relays. With both checks taken out it got the payload.

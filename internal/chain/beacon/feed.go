@@ -52,8 +52,6 @@ type feed struct {
 	rebranched bool
 	dutiesDue  wait.Signal
 	decider    string
-	// built is its last announcement since the last gap, if it has made one.
-	built *eth.Attributes
 }
 
 func newFeed(node *node) *feed {
@@ -81,7 +79,6 @@ func (f *feed) apply(network *eth.Network, topic string, data []byte) error {
 		if err := json.Unmarshal(data, &e); err != nil {
 			return err
 		}
-		f.carryOver(network, e.Slot, auction.Hash(e.Block))
 		f.OnHead(auction.Hash(e.Block), e.Slot)
 		if f.decider != "" && e.Decider != f.decider {
 			f.rebranch()
@@ -109,37 +106,15 @@ func (f *feed) apply(network *eth.Network, topic string, data []byte) error {
 		if start := network.SlotStart(a.Slot).Unix(); a.Timestamp != uint64(start) { //nolint:gosec // after genesis
 			return fmt.Errorf("%w: slot %d starts at %d, not %d", errWrongTimestamp, a.Slot, start, a.Timestamp)
 		}
-		f.carryOver(network, a.Slot-1, a.ParentRoot)
-		f.announce(a)
+		a.Proposer = f.keyOf(a.ProposerIndex)
+		f.Announce(feeds.Announcement{Opening: a.Opening(), Root: a.ParentRoot, Number: a.ParentNumber})
 	}
 	return nil
 }
 
-func (f *feed) announce(a eth.Attributes) { f.open(a, false) }
-
-func (f *feed) open(a eth.Attributes, carried bool) {
-	a.Proposer, f.built = f.keyOf(a.ProposerIndex), &a
-	f.Announce(feeds.Announcement{Opening: a.Opening(), Root: a.ParentRoot, Number: a.ParentNumber, Carried: carried})
-}
-
-// carryOver takes the first news of a slot's block. If that is late, the next proposer may reorg it, and from Gloas on a node that has
-// the block announces nothing for that proposer. Within an epoch an empty slot changes only the time and the proposer, so the last announcement serves.
-func (f *feed) carryOver(network *eth.Network, slot auction.Slot, block auction.Hash) {
-	since := time.Since(network.SlotStart(slot))
-	isLate := network.InGloas(slot) && since >= network.AttestationsDue(slot) && since < network.SlotDuration && f.HeadSlot() < slot
-	next := slices.IndexFunc(f.duties, func(d Duty) bool { return d.Slot == slot+1 })
-	if !isLate || f.built == nil || f.built.Slot != slot || f.built.ParentRoot == block || next < 0 || network.Epoch(slot) != network.Epoch(slot+1) {
-		return
-	}
-	a := *f.built
-	a.Slot, a.ProposerIndex = slot+1, f.duties[next].Index
-	a.Timestamp = uint64(network.SlotStart(a.Slot).Unix()) //nolint:gosec // after genesis
-	f.open(a, true)
-}
-
 // reopen notes a gap in the node's events.
 func (f *feed) reopen(now auction.Slot) {
-	f.Connected, f.built, f.rebranched = false, nil, true
+	f.Connected, f.rebranched = false, true
 	f.Opened(now)
 }
 

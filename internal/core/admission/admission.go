@@ -31,7 +31,6 @@ type Gossip interface {
 	Standing(auction.Key) tips.Standing
 	FreshAt(auction.Slot) time.Duration
 	InTouch() bool
-	NodesAnnounced() auction.Slot
 	WhyAbandoned(auction.Key) *auction.Refusal
 	WhyOverruled(auction.Key) *auction.Refusal
 	WhyUnplaced(key auction.Key, parentRoot auction.Hash, rank *auction.Rank) *auction.Refusal

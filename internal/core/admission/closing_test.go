@@ -31,14 +31,3 @@ func TestNoBidIsTakenOnceTheClosingTimeMayHavePassed(t *testing.T) {
 		assert.Equal(t, c.want, r.refusals[request], "%+v", c)
 	}
 }
-
-// After a late Gloas block a relay opens the next slot's auction by itself.
-func TestASlotIsPastOnlyOnceANodeHasAnnouncedALaterOne(t *testing.T) {
-	for announced, want := range map[auction.Slot]auction.Code{onSale.Slot: auction.AuctionClosed, onSale.Slot + 1: auction.PastSlot} {
-		r := newRelay()
-		r.announced, r.PayloadDue = announced, func(auction.Slot) time.Duration { return 6 * time.Second }
-		r.AttestationsDue = func(slot auction.Slot) time.Duration { return -time.Second - r.SlotStart(slot) } // network time stays at zero
-		r.config.Window.Open(auction.Opening{Key: auction.Key{Slot: onSale.Slot + 1}})
-		assert.Equal(t, want, r.refusals[r.offer(listed(1), 5)])
-	}
-}

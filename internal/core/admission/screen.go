@@ -122,13 +122,6 @@ func (a *Admission) isBeaten(offer *Offer) bool {
 	return found != nil && found.Outbids(&offer.Rank)
 }
 
-// hasChainPassed reports whether a beacon node has announced a later slot. From Gloas on the next slot's
-// auction does not show that, since a relay that sees a late block opens it by itself.
-func (a *Admission) hasChainPassed(slot auction.Slot) bool {
-	newest := a.config.Window.Newest()
-	return slot < newest && (slot+1 < newest || a.PayloadDue(slot) == 0 || slot < a.config.Gossip.NodesAnnounced())
-}
-
 // whyShut returns the reason, if any, why an auction takes no bids at all.
 func (a *Admission) whyShut(key auction.Key) *auction.Refusal {
 	switch c := &a.config; {
@@ -137,7 +130,7 @@ func (a *Admission) whyShut(key auction.Key) *auction.Refusal {
 	case a.TooLate(key.Slot) && !c.Gossip.InTouch():
 		// Alone, a relay has only its own clock, and builders take past_slot as true of every relay.
 		return auction.NoMajority
-	case a.TooLate(key.Slot) && a.hasChainPassed(key.Slot):
+	case a.TooLate(key.Slot) && key.Slot < c.Window.Newest():
 		return auction.SlotOver
 	case a.TooLate(key.Slot):
 		return c.Window.Doubt(key.Slot, attested) // until the chain moves on, only clocks say so

@@ -28,7 +28,6 @@ func rank(wei uint64, builder byte) auction.Rank {
 
 // relay is admission with a healthy network around it. It is its own scheduler.
 type relay struct {
-	announced auction.Slot
 	*Admission
 	bar             auction.Rank
 	staleBy         time.Duration
@@ -59,7 +58,6 @@ func (r *relay) Place(key auction.Key, root auction.Hash, _ *auction.Rank) aucti
 func (*relay) Standing(auction.Key) tips.Standing                                    { return tips.Live }
 func (r *relay) FreshAt(auction.Slot) time.Duration                                  { return r.Now - r.staleBy }
 func (*relay) QuorumAnnounces(auction.Key) bool                                      { return true }
-func (r *relay) NodesAnnounced() auction.Slot                                        { return r.announced }
 func (*relay) InTouch() bool                                                         { return true }
 func (*relay) WhyOverruled(auction.Key) *auction.Refusal                             { return nil }
 func (*relay) WhyUnplaced(auction.Key, auction.Hash, *auction.Rank) *auction.Refusal { return nil }

@@ -20,8 +20,6 @@ type FeedView struct {
 	Unvouching bool
 	// Missed is the last slot of which events may have come while nobody listened.
 	Missed Slot
-	// Announced is the latest slot that a node has announced itself. An opening may be carried over into the next.
-	Announced Slot
 	// Openings has, for each slot and parent, at most one that is not abandoned. From Gloas on each root on the chain may have one.
 	Openings []Opening
 	// Words are about the openings, and about the auctions that only peers have announced.

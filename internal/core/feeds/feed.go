@@ -36,8 +36,6 @@ type Announcement struct {
 	// Root is the parent's beacon block, and Number its execution block's, or zero from Gloas on.
 	Root   auction.Hash
 	Number uint64
-	// Carried is set if the relay made it, from the node's announcement of the slot before.
-	Carried bool
 }
 
 type announcement struct {
@@ -72,8 +70,6 @@ type Feed struct {
 	horizon auction.Slot
 	forks   *forkChoice
 	latest  auction.Slot
-	// latestSaid leaves out announcements that were carried over.
-	latestSaid auction.Slot
 	// announced is in order of last announcement.
 	announced []announcement
 
@@ -191,12 +187,9 @@ func (f *Feed) Announce(a Announcement) {
 	}
 	f.speak()
 	if key.Slot+openSlots <= f.latest { // it has come back to the present
-		f.latest, f.latestSaid = 0, 0
+		f.latest = 0
 	}
 	f.latest = max(f.latest, key.Slot)
-	if !a.Carried {
-		f.latestSaid = max(f.latestSaid, key.Slot)
-	}
 	if b := f.forks.find(a.Root); b.standing == neverOnChain || b.slot+1 == key.Slot { // an older block's root may be given by mistake
 		f.forks.onAttributes(a.Root, a.Number)
 	}

@@ -98,7 +98,7 @@ func (s *Set) View() auction.FeedView {
 	var latest auction.Slot
 	for _, f := range feeds {
 		if !f.isAhead() || best.isAhead() {
-			latest, view.Announced = max(latest, f.latest), max(view.Announced, f.latestSaid)
+			latest = max(latest, f.latest)
 		}
 	}
 	for _, f := range feeds {

@@ -48,9 +48,8 @@ type following struct {
 	pace             pace
 	// announcedAt has when the feed came, or came back, to each auction that it announces.
 	announcedAt map[auction.Key]time.Duration
-	// unplaced and nodesAnnounced are those of the latest view.
-	unplaced       []auction.Key
-	nodesAnnounced auction.Slot
+	// unplaced is that of the latest view.
+	unplaced []auction.Key
 	// listeningSince is Forever while no beacon node is connected.
 	startedAt, listeningSince time.Duration
 	resumed                   bool
@@ -68,14 +67,11 @@ func (g *Gossip) Observe(view auction.FeedView) {
 		// Pulls would bring it too, but a parent that is back on the chain is refused until they do.
 		h.Broadcast(h.Roster.AllVoters(), &message.Reorg{Tip: *tip})
 	}
-	g.early, g.unplaced, g.nodesAnnounced = slices.Clone(view.Openings), view.Unplaced, view.Announced
+	g.early, g.unplaced = slices.Clone(view.Openings), view.Unplaced
 	g.noteAnnounced(view)
 	g.openDue()
 	h.WakeAt(h.Now)
 }
-
-// NodesAnnounced returns the latest slot that one of this relay's own beacon nodes has announced.
-func (g *Gossip) NodesAnnounced() auction.Slot { return g.nodesAnnounced }
 
 func (g *Gossip) noteAnnounced(view auction.FeedView) {
 	before := g.announcedAt

@@ -28,10 +28,11 @@ func (t *Tip) sharesHash(key auction.Key, root auction.Hash) bool {
 		t.onParent(key, func(w auction.Word) bool { return stands(w) && w.Root != root })
 }
 
+// indexRoots needs a quorum, or one node's wrong attributes for the earlier root would have no rival, and be served.
 func (t *Table) indexRoots(words []auction.Word) {
 	for _, w := range words {
 		r := rooted{w.Key, w.Root}
-		if w.Root != (auction.Hash{}) && isHeld(w) && !slices.Contains(t.apart, r) && t.any(func(tip *Tip) bool { return tip.sharesHash(w.Key, w.Root) }) {
+		if w.Root != (auction.Hash{}) && isHeld(w) && !slices.Contains(t.apart, r) && t.quorum(func(tip *Tip) bool { return tip.sharesHash(w.Key, w.Root) }) {
 			t.apart = append(t.apart, r)
 		}
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"runtime"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
@@ -143,9 +141,8 @@ func TestOneNodesWrongAttributesWinNothingOnALateBlocksParent(t *testing.T) {
 	})
 }
 
-// One region has the block late, so its relays alone repeat their nodes' last attributes, which are wrong.
+// One region has the block late, and its nodes alone announce the block before, with wrong attributes.
 func TestALateBlocksParentIsNotSoldOnOneNodesWrongAttributes(t *testing.T) {
-	var breach error
 	tellOn(t, threeVoters(1), func(s story) {
 		s.open(1)
 		s.runUntil(s.slotStart(1) + time.Second)
@@ -162,8 +159,7 @@ func TestALateBlocksParentIsNotSoldOnOneNodesWrongAttributes(t *testing.T) {
 		s.offer(s.newBid(wrong, 9, 1), s.follower(usEast))
 		s.runFor(2 * settleTime)
 		if (lateBlock{story: s}).askOn(s.follower(usEast), wrong).Bid != nil {
-			breach = errors.New("a proposer got a bid on attributes that one region had wrong")
+			s.violate(Attributes, "a proposer got a bid on attributes that one region had wrong")
 		}
 	})
-	knownbug.Expect(t, "C20", breach)
 }

@@ -11,6 +11,10 @@ var feedMutants = []mutant{
 		"rivals, choose = held, g.tips.ChooseOnRoot", "_ = held",
 	},
 	{
+		"a root is a parent of its own only on a quorum's word", Attributes, "tips/roots.go",
+		"t.quorum(func(tip *Tip) bool { return tip.sharesHash", "t.any(func(tip *Tip) bool { return tip.sharesHash",
+	},
+	{
 		"a restart keeps both roots of a parent hash", Available, "tips/roots.go",
 		"w.Placed || old.Placed && (", "w.Placed || false && (",
 	},
