@@ -34,6 +34,8 @@ type search struct {
 	replies     map[roster.RelayID]*message.Located
 	// vouched are bids that were valid or pledged by a kept sale's word.
 	vouched []auction.Hash
+	// wereIntact are the voters that gave an earlier search all their copies, which this one has taken over.
+	wereIntact []roster.RelayID
 }
 
 // replica is a bid on one relay's disk.
@@ -134,7 +136,7 @@ func (s *search) keepsNotes(id roster.RelayID) bool {
 
 // intact reports whether a voter has lost none of the slot's copies.
 func (s *search) intact(id roster.RelayID) bool {
-	return s.remembers(id) || s.sure(id) || s.replied(id) && s.replies[id].WholeDisk
+	return s.remembers(id) || s.sure(id) || s.replied(id) && s.replies[id].WholeDisk || slices.Contains(s.wereIntact, id)
 }
 
 // denies reports whether a voter is sure that it has no wanted bid, while none is known.

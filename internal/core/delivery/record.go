@@ -51,10 +51,13 @@ func (d *Deliverer) record(t turn, sale message.Sale, s *search) {
 }
 
 // standIn records a sale unless it has a row that nothing could better.
-func (d *Deliverer) standIn(sale KeptSale, looks int) {
-	s := d.searchFor(sale.Sale)
-	s.vouched = sale.Valid
-	d.recordings = append(d.recordings, &recording{search: s, sale: sale, startedAt: d.Now, standIn: true, looks: looks})
+func (d *Deliverer) standIn(u *unrecorded) {
+	s := d.searchFor(u.Sale)
+	s.vouched, s.wereIntact, s.copies = u.Valid, u.intact, u.copies
+	for _, bid := range u.bids {
+		s.add(bid)
+	}
+	d.recordings = append(d.recordings, &recording{search: s, sale: u.KeptSale, startedAt: d.Now, standIn: true, looks: u.looks})
 	d.Send(host.Direct(d.Self.ID), &s.question)
 }
 
@@ -84,7 +87,7 @@ func (d *Deliverer) advanceRecording(r *recording) (finished bool) {
 			d.Emit(row)
 		}
 		if inDoubt {
-			d.recordLater(r) // the voters that are away may end the doubt
+			d.recordLater(r) // voters that are away, or cannot vouch yet, may end the doubt
 		}
 		return true
 	}

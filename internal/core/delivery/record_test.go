@@ -111,3 +111,55 @@ func TestARunThatBeganInASlotsBiddingDoesNotRememberItThoughClocksArePutBack(t *
 	require.True(t, b.RanSinceOpening(key.Slot))
 	require.False(t, sent[*message.Located](b)[0].Remembers)
 }
+
+// answerAgain plays the stand-in's next recording, in which the voters of some regions reply.
+func (b *bench) answerAgain(t *testing.T, reply message.Located, regions ...roster.Region) []Delivered {
+	b.effects = nil
+	b.runFor(slotDuration)
+	b.step(func() { b.hears(message.Answers, message.Answers, message.Answers); b.Tick() })
+	require.NotEmpty(t, emitted[Lookup](b), "the voter has given up")
+	b.step(func() { b.LookedUp(emitted[Lookup](b)[0], nil, nil, auction.Hash{}) })
+	b.regionsReply(reply, regions...)
+	b.runFor(recordPatience + locateRetry)
+	return emitted[Delivered](b)
+}
+
+func (b *bench) regionsReply(reply message.Located, regions ...roster.Region) {
+	reply.Locate = *sent[*message.Locate](b)[0]
+	for _, region := range regions {
+		for _, id := range b.Roster.Voters(region) {
+			b.step(func() { b.Receive(host.Direct(id), &reply) })
+		}
+	}
+}
+
+// A voter answers while it recovers, which can outlast a recording, and can then vouch for nothing.
+func TestAValueInDoubtIsStatedOnceVotersCanVouch(t *testing.T) {
+	b, one := standingIn(KeptSale{}), []auction.Bid{*bidOf(1)}
+	b.regionsReply(message.Located{OnDisk: one, Partial: true}, 0, 1, 2)
+	b.runFor(recordLimit + locateRetry)
+	require.Equal(t, []Delivered{guessOf(1, auction.Hash{9})}, emitted[Delivered](b))
+	require.Equal(t, []Delivered{sureOf(1, auction.Hash{9})}, b.answerAgain(t, message.Located{OnDisk: one, WholeDisk: true}, 0, 1, 2))
+}
+
+func TestWhatAVoterSaidStillCountsOnceItsDiskIsLost(t *testing.T) {
+	one := []auction.Bid{*bidOf(1)}
+	for name, c := range map[string]struct {
+		first []auction.Bid
+		sure  bool
+	}{
+		"it had no other value": {one, true},
+		"it had another":        {[]auction.Bid{*bidOf(1), *bidOf(2)}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := standingIn(KeptSale{})
+			b.regionsReply(message.Located{OnDisk: c.first, WholeDisk: true}, 0)
+			b.regionsReply(message.Located{}, 1)
+			b.runFor(recordPatience + locateRetry)
+			require.False(t, emitted[Delivered](b)[0].Sure)
+			b.answerAgain(t, message.Located{}, 0)
+			b.regionsReply(message.Located{OnDisk: one, WholeDisk: true}, 2)
+			require.Equal(t, c.sure, emitted[Delivered](b)[0].Sure)
+		})
+	}
+}

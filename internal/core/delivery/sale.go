@@ -97,7 +97,7 @@ func (d *Deliverer) followSale(t turn, c *claim, s *sale) (settled bool) {
 		return false
 	default:
 		c.recorded = true
-		d.standIn(d.toKeep(s.Sale), 0)
+		d.standIn(&unrecorded{KeptSale: d.toKeep(s.Sale)})
 	}
 	return true
 }

@@ -25,8 +25,12 @@ type unrecorded struct {
 	published, kept bool
 	looks           int
 	nextLook        time.Duration
-	// awaits are the voters that did not reply to the last recording. There is nothing to learn until one is back.
+	// awaits are the voters that may yet end the doubt. There is nothing to learn unless one is in reach.
 	awaits []roster.RelayID
+	// intact are the voters that have told of all their copies, which are in bids and copies. That stands though their disks are lost later.
+	intact []roster.RelayID
+	bids   []*auction.Bid
+	copies []replica
 }
 
 // keepUnrecorded comes before slots are dropped.
@@ -52,7 +56,18 @@ func (d *Deliverer) Kept(sale KeptSale) {
 
 // recordLater has a voter try again. The sale is with a quorum, so a follower need not.
 func (d *Deliverer) recordLater(r *recording) {
-	u := &unrecorded{KeptSale: r.sale, looks: r.looks + 1, awaits: slices.DeleteFunc(slices.Clone(d.Roster.AllVoters()), r.search.replied)}
+	s := r.search
+	u := &unrecorded{KeptSale: r.sale, looks: r.looks + 1, bids: slices.Clone(s.bids), copies: slices.Clone(s.copies)}
+	// A voter that is still recovering may yet vouch for its disk, though never for an earlier roster's slot.
+	mayYetVouch := u.looks <= lastLooks+slowLooks && !d.node.Inherited(u.Key.Slot)
+	for _, id := range d.Roster.AllVoters() {
+		if s.intact(id) {
+			u.intact = append(u.intact, id)
+		}
+		if !s.replied(id) || mayYetVouch && s.replies[id].Partial && !s.intact(id) {
+			u.awaits = append(u.awaits, id)
+		}
+	}
 	if d.Self.Voter && len(u.awaits) > 0 {
 		u.Imported, u.nextLook = true, d.After(d.pauseAfter(u.looks))
 		d.unrecorded = append(d.unrecorded, u)
@@ -67,7 +82,7 @@ func (d *Deliverer) lookAgain(u *unrecorded) (over bool) {
 	if u.Imported {
 		isBack := func(id roster.RelayID) bool { return d.Peers.Able(id, message.Answers, d.Now) }
 		if d.Due(u.nextLook) && (u.awaits == nil || slices.ContainsFunc(u.awaits, isBack)) {
-			d.standIn(u.KeptSale, u.looks)
+			d.standIn(u)
 			return true
 		}
 		return u.awaits != nil && u.Key.Slot+awaitedSlots < d.window.Oldest()

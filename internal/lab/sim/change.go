@@ -100,6 +100,7 @@ func (w *world) runChange(calm bool) {
 		w.changeAmidFaults()
 		w.finishChange()
 	}
+	w.demandValues((*relay).up)
 	members := memberOf(w.latestRoster().File)
 	w.killAll(members.others)
 	w.demandSavedBids(only(w.named(w.roster.AllVoters())...))

@@ -50,6 +50,7 @@ func (w *world) runRecovery() {
 	w.runUntil(w.slotStart(slot-1) + w.slotDuration/20)
 	w.demandAuction(core, slot)
 	w.demandRows(core, slot)
+	w.demandValues(core)
 	w.demandSavedBids(core)
 	if w.repairs {
 		w.demandRepair(core)

@@ -78,7 +78,7 @@ func (w *world) checkRecord(p *process, row delivery.Delivered) {
 	case !row.Sure && w.couldKnowValue(p, signed):
 		w.violate(Recorded, "%v states no value for %v, though no other can have been signed", p, signed.bid)
 	case !row.Sure && !rebid:
-		w.count("excused: no value for a block bid once, as its holders were wiped or away")
+		w.count("excused: no value yet for a block bid once, as its holders were wiped or away")
 	case rebid:
 		w.count("checked: record of a block bid twice")
 	}
@@ -129,13 +129,34 @@ func (w *world) demandRows(core group, newest auction.Slot) {
 		shown := signed.broadcast && !signed.invalid && !signed.unprovable && signed.importedBy == nil
 		return shown && signed.Slot+windowSlots <= newest && !signed.unserved && !w.rosters.changing && slices.ContainsFunc(w.relays, keeps) && w.deliverable(signed.bid, core)
 	}
-	blocks := slices.SortedFunc(maps.Values(w.ledger.released), func(a, b *block) int { return a.Root.Compare(b.Root) })
-	for _, signed := range slices.DeleteFunc(blocks, func(b *block) bool { return !owed(b) }) {
+	for _, signed := range slices.DeleteFunc(w.releasedBlocks(), func(b *block) bool { return !owed(b) }) {
 		for giveUpAt := w.now + answerLimit; !signed.hasRow && w.now < giveUpAt; {
 			w.runFor(100 * ms)
 		}
 		if w.count("checked: a released block has a row"); !signed.hasRow {
 			w.violate(Recorded, "%v was released and imported, and has no row", signed.bid)
+		}
+	}
+}
+
+func (w *world) releasedBlocks() []*block {
+	return slices.SortedFunc(maps.Values(w.ledger.released), func(a, b *block) int { return a.Root.Compare(b.Root) })
+}
+
+// demandValues ends the excuse of each block that was bid once. Only a quorum of disks that are damaged or gone can hide a second value.
+func (w *world) demandValues(healed group) {
+	if w.underSomeRoster(func(r *relay) bool { return !healed(r) || !r.disk.damaged.absentSince(-time.Hour) }, most) {
+		return
+	}
+	for _, signed := range w.releasedBlocks() {
+		if !signed.hasRow || len(w.ledger.byBlock[signed.BlockHash]) > 1 || !w.survives(signed.bid, healed) {
+			continue
+		}
+		for giveUpAt := w.now + answerLimit; !signed.bid.valueStated && w.now < giveUpAt; {
+			w.runFor(100 * ms)
+		}
+		if w.count("checked: a block bid once has its value in the end"); !signed.bid.valueStated {
+			w.violate(Recorded, "%v was its block's only bid, and its row still has no value", signed.bid)
 		}
 	}
 }
