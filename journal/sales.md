@@ -19,7 +19,7 @@ That deleted the timing argument about absent relays, the notices, the estimates
 | For a quorum, until 600 ms after the block came | Chosen. That leaves the shortest head start before P4's 700 ms |
 
 No design has both. If no disk takes a write and all memory is then lost, nothing is left to say that the block was sold here. So the choice is between the block and its row, and the block is worth more.
-The row is lost only if no voter's disk syncs in those 600 ms, and all lose power before one does. v0.6.1 then guessed a row from the chain, which is how it listed other relays' sales.
+The row is lost only if no voter's disk syncs in those 600 ms, and all lose power before one does. v0.6.1 then took a row from the chain, marked `sale_inferred`, so this release is worse in that case. The same guess is how v0.6.1 listed other relays' sales.
 
 Five relay processes on the tester's mock chain and delayed links, with syncs slowed through `/faults`, one run each:
 
@@ -40,6 +40,15 @@ It kept a value in one more case: an unmarked value that nobody was served, whil
 **A block that was bid once can lack `value`.** Its survivors see just what they would if a second value's holders had been wiped. That was T11's wrong value, and stating it was a guess.
 An earlier attempt lost such values in 3 of 4 rolling upgrades, because only a relay that had not restarted counted. A disk that has not been refilled since the slot now counts too.
 In 300 seeds with faults, 15 of 702 rows with one bid on offer were written without a value by some relay, and 3 never got one. A voter that was away ends the doubt when it is back.
+
+Two more ways to lose it for good were then mended. A voter that recovered for longer than a recording lasts was never asked again. And each recording forgot who had vouched in the last.
+The simulator now wants the value in the end, through storms, restarts and changes of roster, unless a quorum's disks are damaged or gone. That case is still worse than v0.6.1 for a strict reader.
+By the code, so is a row that is still in doubt when its roster retires, since a later roster's voters vouch for no earlier slot. No seed has shown that.
+
+| Not kept | Why |
+|---|---|
+| Take the slot's whole record as proof of one value | With both holders of one bid wiped, a ledger test closed the slot as whole without that bid. That is T11's false value again. The record also lacks staged copies, which can be served |
+| Ask again every voter that cannot vouch | Most never will, and relays did not run out of tasks (`bounded`, seeds 27, 75, 154 and 330) |
 
 ## Seeds
 

@@ -28,3 +28,6 @@ The test now waits up to ten more slots for such tasks to end. Its seed and boun
 
 **Last fix.** A payload now waits up to 600 ms for a quorum to sync its sale, and the look at the chain is gone ([sales.md](../sales.md)). The sale lists the bids known to be valid or pledged, so a staged copy gets its row too.
 No row is another relay's sale. What is left is a trade-off: if no voter's disk syncs in that time, and all lose power before one does, the block has no row.
+
+**Worse than v0.6.1 in one case.** If no disk syncs the sale in those 600 ms and every voter then loses power, v0.6.1 found the block on the chain and listed it with `sale_inferred`. This release has no row.
+Relays then see just what they would if another relay had sold the block, so the same look brings [E24](e24-row-after-one-reboot.md)'s false rows back. `TestABlockIsRecordedThoughNoDiskSyncsBeforeAllLosePower` is the expected failure, and `TestABlockSoldElsewhereHasNoRow` the other side.
