@@ -203,3 +203,25 @@ func TestNoValueIsStatedIfTheSignedBidsHoldersAreWiped(t *testing.T) {
 		require.False(t, s.statesAValue())
 	})
 }
+
+// The regions that are cut off never hear of the sale, so only a second recording can state its value.
+func TestABlockBidOnceGetsItsValueOnceIntactVotersAreBack(t *testing.T) {
+	tell(t, func(s story) {
+		signed := s.blockToSend()
+		s.partition(in(euNorth, tokyo), 12*s.slotDuration)
+		s.publishAndDie(signed)
+		stopping(powerLoss).strike(s.world, in(euNorth, tokyo).others, ms)
+		for _, r := range s.voters(euWest) {
+			r.disk.damaged.flash(s.now)
+		}
+		s.runFor(6 * s.slotDuration)
+		s.open(8)
+		s.runFor(4 * s.slotDuration)
+		require.True(t, signed.hasRow)
+		require.False(t, s.statesAValue())
+		s.open(12)
+		s.runFor(3 * s.slotDuration)
+		s.demandValues((*relay).up)
+		require.Positive(t, s.counts["checked: a block bid once has its value in the end"])
+	})
+}
