@@ -844,7 +844,7 @@ The reader was a model that wrote none of these changes. Its own changes, in the
 | Test | Verdict |
 |---|---|
 | `true-record`, a false `value` | Stricter: a row that states a value must state the signed one, unless the proposer had the header elsewhere or signed the block for two bids |
-| `true-record`, a block that was bid once | **Weaker, and not yet restored.** v0.6.1 failed any such row with no value. `couldKnowValue` now excuses it after a storm, a wrong clock or a change of roster, for an unacknowledged bid, or without a quorum that is undamaged and has run since the slot before |
+| `true-record`, a block that was bid once | **Weaker, and restored in part.** `demandValues`, which has had no second reader, now wants the value in the end unless a quorum's disks are damaged or gone. v0.6.1 failed any such row with no value. `couldKnowValue` now excuses it after a storm, a wrong clock or a change of roster, for an unacknowledged bid, or without a quorum that is undamaged and has run since the slot before |
 | `TestABlockIsRecordedThoughSlowDisksLosePowerAsItIsPublished`, and its orphaned twin | They now demand a certain row, but their 500 ms syncs fit within the payload's 600 ms wait. With slower disks v0.6.1 took a row from the chain, and this release has none. So X11's expected failure now covers a block that is on the chain, where it covered an orphaned one |
 
 The other changed tests of sales and slots' records have not been read.

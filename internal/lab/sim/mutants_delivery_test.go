@@ -138,6 +138,10 @@ var deliveryMutants = []mutant{
 		"len(valid) > 0 && d.knowsEveryBid(s))", "len(valid) > 0)",
 	},
 	{
+		"a row in doubt is made again", Recorded, "delivery/record.go",
+		"if inDoubt {", "if inDoubt && false {",
+	},
+	{
 		"a staged copy's value is no guess", Recorded, "delivery/record.go",
 		"offered[0], worth.Least, true,", "offered[0], offered[0].Rank.Value, true,",
 	},

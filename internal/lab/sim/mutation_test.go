@@ -38,6 +38,7 @@ var stories = map[string]string{
 	"a parent that may be abandoned is not served":          "TestAWrongNodeThatIsFirstToSeeAReorgServesNothing",
 	"a restart takes no announcement back":                  "TestRestartsLeaveAWrongNodeInTheMinority",
 	"a staged copy acknowledges nothing":                    "TestAGloasBidIsServedOnStagedCopiesButNotAcknowledged",
+	"a row in doubt is made again":                          "TestABlockBidOnceGetsItsValueOnceIntactVotersAreBack",
 	"a row from staged copies names no payload":             "TestASpoiltTwinThatNobodyWithdrewIsNotRecorded",
 	"a row from staged copies guesses no builder":           "TestASpoiltTwinThatNobodyWithdrewIsNotRecorded",
 	"a Gloas block names its unmarked copy":                 "TestAGloasBidThatOnlyADeadRelayKnewToBeValidIsDeliveredAndRecorded",
