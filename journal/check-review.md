@@ -867,3 +867,12 @@ The reader was a model that wrote none of these changes.
 ## Taking out the repeated attributes
 
 `TestAGloasProposerThatReorgsALateBlockGetsItsBidAndEnvelope` lost its case with no announcement, and the feed's test of that case is now expected to fail, as C20. Both tested the code that was taken out. No second reader has checked this.
+
+## A ledger test on the real clock
+
+`TestOldRowsOfManyPagesAreRecordedWhole` failed once in CI, under the race detector, with 9,000 of 24,500 rows. One voter alone has the rest, and a closing waits only 800 ms for a voter beyond a quorum. With a wait of 8 ms it failed in the same way.
+No row is lost so, since that voter adds its own before it deletes them. A new test shows that. The first now runs on a fake clock, with the same rows and assertions.
+
+## Copies of testers' cases
+
+`refound-level` has levels 8 and 9. The cases of caps send `Eth-Consensus-Version`. The proposers' `chaos` demands both of a signed filter's lists, and caught only 10 of 19 doctored slots.

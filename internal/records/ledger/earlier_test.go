@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
@@ -110,24 +111,52 @@ func TestOldRowsThatNeedASilentVoterWaitForIt(t *testing.T) {
 	n.requireWhole()
 }
 
+// On a real clock a busy machine can make a voter too slow to be waited for, which the next test is about.
 func TestOldRowsOfManyPagesAreRecordedWhole(t *testing.T) {
-	n, rows := aging{newNetwork(t), t, 500}, make([]Row, maxScan+2*closeRows+500)
-	for i := range rows {
-		rows[i] = Row{ID: auction.Hash(auction.Wei(uint64(i))), Key: auction.Key{Slot: auction.Slot(940 + min(i/700, 6))}}
-	}
-	for id, own := range [][]Row{rows[:9000], rows[9000:], nil} {
-		n.leave(roster.RelayID(id), own, retired(roster.RelayID(id), votersOf(n.links.Roster)))
-	}
-	require.NoError(t, n.relays[2].closeAll(t.Context(), span{0, closedSlot}))
-	held, err := n.relays[2].book.find(Query{Kind: Received, Newest: lastSlot, Limit: 2 * maxScan})
-	require.NoError(t, err)
-	require.Len(t, held, len(rows))
-	_, whole, err := n.relays[2].book.contents()
-	require.NoError(t, err)
-	require.Equal(t, spans{{0, closedSlot}}, whole)
+	bubble.Test(t, func(t *testing.T) {
+		n, rows := aging{newNetwork(t), t, 500}, make([]Row, maxScan+2*closeRows+500)
+		for i := range rows {
+			rows[i] = Row{ID: auction.Hash(auction.Wei(uint64(i))), Key: auction.Key{Slot: auction.Slot(940 + min(i/700, 6))}}
+		}
+		for id, own := range [][]Row{rows[:9000], rows[9000:], nil} {
+			n.leave(roster.RelayID(id), own, retired(roster.RelayID(id), votersOf(n.links.Roster)))
+		}
+		require.NoError(t, n.relays[2].closeAll(t.Context(), span{0, closedSlot}))
+		held, err := n.relays[2].book.find(Query{Kind: Received, Newest: lastSlot, Limit: 2 * maxScan})
+		require.NoError(t, err)
+		require.Len(t, held, len(rows))
+		_, whole, err := n.relays[2].book.contents()
+		require.NoError(t, err)
+		require.Equal(t, spans{{0, closedSlot}}, whole)
 
-	n.wipe(1, closedSlot)
-	require.Equal(t, n.relays[2].book.Digest(), n.relays[1].book.Digest())
+		n.wipe(1, closedSlot)
+		require.Equal(t, n.relays[2].book.Digest(), n.relays[1].book.Digest())
+	})
+}
+
+func TestAVoterThatWasNotHeardAtTheClosingAddsItsOldRows(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := aging{newNetwork(t), t, 500}
+		rows := []Row{{ID: auction.Hash{1}, Key: auction.Key{Slot: 940}}, {ID: auction.Hash{2}, Key: auction.Key{Slot: 940}}}
+		for id, own := range [][]Row{rows[:1], rows[1:], nil} {
+			n.leave(roster.RelayID(id), own, retired(roster.RelayID(id), votersOf(n.links.Roster)))
+		}
+		held := func() []Row {
+			found, err := n.relays[2].book.find(Query{Kind: Received, Newest: lastSlot, Limit: maxScan})
+			require.NoError(t, err)
+			return found
+		}
+		n.links.Ports[1].Down.Store(true)
+		require.NoError(t, n.relays[2].closeAll(t.Context(), span{0, closedSlot}))
+		require.Len(t, held(), 1)
+
+		n.links.Ports[1].Down.Store(false)
+		require.NoError(t, n.relays[1].book.Pull(t.Context(), 2))
+		_, err := n.relays[1].tend(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, n.relays[2].book.Pull(t.Context(), 1))
+		require.Len(t, held(), 2)
+	})
 }
 
 func TestADiskVouchesUnderItsRelaysNewKey(t *testing.T) {
