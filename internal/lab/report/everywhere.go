@@ -48,6 +48,8 @@ type spread struct {
 	first, reached history.Time
 	lastRelay      string
 	final          bool
+	// shown has each relay's first frame with it or a better bid.
+	shown []*history.Top
 
 	// path is its own best case, and earliest is when it or a better bid could
 	// have been everywhere. queued is that behind other uploads. They are set if the run describes its hardware.
@@ -56,6 +58,26 @@ type spread struct {
 }
 
 func (s spread) took() (time.Duration, bool) { return s.reached.Sub(s.bid.Began()), s.reached != never }
+
+// BestBid is a best-so-far bid that reached every relay.
+type BestBid struct {
+	*history.Bid
+	// Shown has each relay's first frame with it or a better bid, in order of time.
+	Shown []*history.Top
+	// Earliest is the roofline of the last of those, if the run describes its hardware.
+	Earliest history.Time
+}
+
+// BestBids returns the bids that Everywhere counts, and how many more never reached every relay.
+func BestBids(x *evidence.Index) (best []BestBid, missed int) {
+	all, _ := spreads(x)
+	for _, s := range all {
+		if s.reached != never {
+			best = append(best, BestBid{s.bid, evidence.InOrder(s.shown, func(t *history.Top) history.Time { return t.At }), s.earliest})
+		}
+	}
+	return best, len(all) - len(best)
+}
 
 // stream names what one relay showed for one auction.
 type stream struct {
@@ -158,7 +180,7 @@ func follow(x *evidence.Index, relays []history.Relay, rising map[stream][]*hist
 		}
 		frames, shown := rising[stream{bid.Key, relay.Name}], never
 		if i := sort.Search(len(frames), func(i int) bool { return frames[i].CompareHeader(&bid.Rank) >= 0 }); i < len(frames) {
-			shown = max(frames[i].At, bid.Began())
+			shown, s.shown = max(frames[i].At, bid.Began()), append(s.shown, frames[i])
 		}
 		s.first = min(s.first, shown)
 		if shown > s.reached {
