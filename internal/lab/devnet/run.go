@@ -104,6 +104,7 @@ func (d *Devnet) loadConfig(s *saboteur) load.Config {
 		FirstSlot: s.first,
 		Slots:     d.Scenario.Slots,
 		Retention: d.Scenario.ReadableFor(),
+		Delay:     d.Scenario.Network.Delay,
 		Recorder:  d.Recorder,
 		Hooks: load.Hooks{
 			Gossip:   d.gossip(),

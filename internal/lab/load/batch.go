@@ -57,7 +57,7 @@ func (l *Load) draft(ctx context.Context, slot auction.Slot, fork eth.Fork, crew
 	b := &batch{slot: slot, schedule: l.source.Bids(slot)}
 	var orders []forge.Order
 	for serial, bid := range b.schedule {
-		bid.Relays = slices.DeleteFunc(slices.Clone(bid.Relays), func(relay int) bool { return !l.config.near(relay) })
+		bid.Relays = slices.DeleteFunc(slices.Clone(bid.Relays), func(relay int) bool { return !l.config.near(bid.Origin(relay)) })
 		if len(bid.Relays) == 0 || l.config.shardOf(bid.Builder) != l.config.Shard {
 			continue
 		}
@@ -100,9 +100,9 @@ func (r *run) ready(ctx, connected context.Context, slot auction.Slot) (*batch, 
 	for _, o := range b.offers {
 		for _, relay := range o.Relays {
 			if o.Encoding == "" {
-				o.links = append(o.links, r.streams.open(connected, route{o.Builder, relay}))
+				o.links = append(o.links, r.streams.open(connected, o.routeTo(relay)))
 			} else if r.config.usesGateway(o) {
-				if err := r.startGateway(connected, route{o.Builder, relay}); err != nil {
+				if err := r.startGateway(connected, o.routeTo(relay)); err != nil {
 					return nil, err
 				}
 			}

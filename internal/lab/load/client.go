@@ -27,7 +27,7 @@ const (
 )
 
 // newHTTPClient returns a client with a pool of connections of its own.
-func newHTTPClient() *http.Client {
+func newHTTPClient(dial dialFunc) *http.Client {
 	return &http.Client{
 		Transport: &http.Transport{
 			DialContext:         dial,

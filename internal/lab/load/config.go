@@ -48,6 +48,10 @@ type Config struct {
 	// Retention is how long the relays keep bids. Older ones are not read back. Zero means for ever.
 	Retention time.Duration
 
+	// Delay, if set, is added to the bytes that a builder in one region and a relay in another send each other.
+	// It stands for the links where all regions share a machine.
+	Delay func(from, to string) time.Duration
+
 	Recorder *history.Recorder
 	Hooks    Hooks
 	Logger   *slog.Logger

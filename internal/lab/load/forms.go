@@ -35,7 +35,7 @@ func (b *bidding) submit(ctx context.Context, a *attempt) error {
 	if a.offer.form.TCP {
 		send = b.sendFrame
 	}
-	kept, _ := b.dehydrators.LoadOrStore(route{a.offer.Builder, a.relay}, &dehydrator{Sender: hydrationtest.Sender{UltraSound: a.relay%2 == 0}})
+	kept, _ := b.dehydrators.LoadOrStore(a.offer.routeTo(a.relay), &dehydrator{Sender: hydrationtest.Sender{UltraSound: a.relay%2 == 0}})
 	sent, _ := kept.(*dehydrator)
 	err := send(ctx, a, sent)
 	if refused, ok := errors.AsType[*builder.RefusedError](err); ok && refused.Code == hydration.UnknownKey {

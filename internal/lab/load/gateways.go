@@ -29,7 +29,7 @@ func (r *run) startGateway(ctx context.Context, to route) error {
 	key := eth.GenerateKey()
 	g, err := gateway.New(gateway.Config{
 		Relays: []string{r.config.Relays[to.relay].URL}, PrivateBlobs: !r.config.Traffic.BlobsAhead, Logger: slog.New(slog.DiscardHandler),
-		TCP: tcp, Dial: dial,
+		TCP: tcp, Dial: r.config.dialer(to),
 		Logins: []gateway.Login{{Key: key, Authorization: new(builder.Authorize(r.keys[to.builder], key.Public())), FirmBids: !r.config.Traffic.Replacing}},
 	})
 	if err != nil {
@@ -56,7 +56,7 @@ type ownGateway struct {
 }
 
 func (r *run) gatewayFor(a *attempt) ownGateway {
-	started, _ := r.gateways.Load(route{a.offer.Builder, a.relay})
+	started, _ := r.gateways.Load(a.offer.routeTo(a.relay))
 	own, _ := started.(ownGateway)
 	return own
 }

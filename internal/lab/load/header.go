@@ -30,7 +30,7 @@ type relayClient struct {
 }
 
 func newRelayClient(network *eth.Network) *relayClient {
-	return &relayClient{network: network, http: newHTTPClient()}
+	return &relayClient{network: network, http: newHTTPClient(dial)}
 }
 
 func (c *relayClient) close() { c.http.CloseIdleConnections() }

@@ -51,10 +51,12 @@ type run struct {
 	chain    Chain
 	streams  *streams
 	gateways sync.Map // from route to Relay
-	uploads  *http.Client
 	prober   *prober
 	proposer *proposer // nil if another process proposes
 	saved    *savedBids
+
+	postersMu sync.Mutex
+	posters   map[route]*http.Client
 }
 
 // Run plays every slot and then reads the saved bids back. Call it once, when
@@ -65,12 +67,12 @@ func (l *Load) Run(ctx context.Context, chain Chain) error {
 	r := &run{
 		Load:    l,
 		chain:   chain,
-		streams: &streams{relays: config.Relays, links: map[route]*link{}},
-		uploads: newHTTPClient(),
+		streams: &streams{config: config, links: map[route]*link{}},
+		posters: map[route]*http.Client{},
 		prober:  &prober{config: config, chain: chain, client: client, relays: probedRelays(config)},
 		saved:   newSavedBids(config),
 	}
-	defer r.uploads.CloseIdleConnections()
+	defer r.closePosters()
 	defer client.close()
 	if !config.NoProposer {
 		r.proposer = newProposer(config, chain)

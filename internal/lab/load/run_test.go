@@ -2,6 +2,7 @@ package load
 
 import (
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -109,6 +110,27 @@ func TestWholeBodiesCanGoThroughGateways(t *testing.T) {
 		require.Equal(t, "ssz by gateway", h.Bids[0].Client)
 		require.Equal(t, history.OK, h.Deliveries[0].Outcome, h.Deliveries[0].Detail)
 		require.NotZero(t, gatewayLogins.Load())
+	})
+}
+
+func TestFarTwinsPayForTheLinks(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const link = 70 * time.Millisecond
+		config, plan := smallRun(t, nil)
+		config.Traffic.BigShare, config.Traffic.SameBidShare, config.Traffic.FarTwins, config.Traffic.WholeBodyShare = 1, 1, true, 0.3
+		config.Delay = func(string, string) time.Duration { return link }
+		h := play(t, config, plan)
+
+		require.Len(t, h.Bids, 3*bidsPerSlot)
+		near := map[history.Hash]int{}
+		for _, bid := range h.Bids {
+			require.Contains(t, []history.Outcome{history.OK, history.Outbid}, bid.Outcome, bid.Detail)
+			require.Equal(t, bid.Due, bid.Sent)
+			if bid.Answered.Sub(bid.Sent) < 2*link {
+				near[bid.BlockHash]++
+			}
+		}
+		require.Equal(t, slices.Repeat([]int{1}, bidsPerSlot), slices.Collect(maps.Values(near)))
 	})
 }
 

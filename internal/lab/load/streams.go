@@ -23,14 +23,12 @@ var errNotDialled = errors.New("the stream is not open yet")
 
 // streams keeps a connection open from each builder to each relay that it uses.
 type streams struct {
-	relays []Relay
+	config *Config
 	tasks  sync.WaitGroup
 
 	mu    sync.Mutex
 	links map[route]*link
 }
-
-type route struct{ builder, relay int }
 
 // link is a connection that outlives the relay's restarts.
 type link struct{ state atomic.Pointer[linkState] }
@@ -51,7 +49,7 @@ func (s *streams) open(ctx context.Context, r route) *link {
 		s.links[r] = l
 		s.tasks.Go(func() {
 			for ok := true; ok; ok = wait.For(ctx, redialPause) {
-				l.state.Store(&linkState{err: l.connect(ctx, s.relays[r.relay].URL, r.builder)})
+				l.state.Store(&linkState{err: l.connect(ctx, s.config, r)})
 			}
 		})
 	}
@@ -59,10 +57,10 @@ func (s *streams) open(ctx context.Context, r route) *link {
 }
 
 // connect holds one connection, and returns why it ended.
-func (l *link) connect(ctx context.Context, url string, builderIndex int) error {
+func (l *link) connect(ctx context.Context, config *Config, r route) error {
 	dialling, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	client, err := builder.Dialer{DialContext: dial}.Dial(dialling, url, ethtest.Builder(builderIndex))
+	client, err := builder.Dialer{DialContext: config.dialer(r)}.Dial(dialling, config.Relays[r.relay].URL, ethtest.Builder(r.builder))
 	if err != nil {
 		return err
 	}

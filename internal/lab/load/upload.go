@@ -46,7 +46,7 @@ func (b *bidding) upload(ctx context.Context, a *attempt, sent *dehydrator) erro
 		rest := &slowReader{ctx: ctx, source: r.body, drip: conduct == traffic.Drip, until: time.Now().Add(stallTime)}
 		r.body = io.MultiReader(io.LimitReader(r.body, hostilePrefix), rest)
 	}
-	answer, err := r.do(ctx, b.uploads)
+	answer, err := r.do(ctx, b.poster(a))
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ func watch(ctx context.Context, relay Relay, config *Config) {
 func watchOnce(ctx context.Context, relay Relay, recorder *history.Recorder) error {
 	dialling, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	socket, _, err := websocket.Dial(dialling, relay.URL+"/relay/v1/builder/top_bid", &websocket.DialOptions{HTTPClient: newHTTPClient()}) //nolint:bodyclose // the library closes it
+	socket, _, err := websocket.Dial(dialling, relay.URL+"/relay/v1/builder/top_bid", &websocket.DialOptions{HTTPClient: newHTTPClient(dial)}) //nolint:bodyclose // the library closes it
 	if err != nil {
 		return err
 	}

@@ -94,6 +94,11 @@ func (n *Network) Link(from, to roster.Region) shaper.Link {
 	return shaper.Link{Delay: half + moved, Jitter: n.Jitter.Duration, Loss: n.Loss, BitsPerSecond: n.Mbit * 1e6}
 }
 
+// Delay returns the time from one region to another, by name.
+func (n *Network) Delay(from, to string) time.Duration {
+	return n.Link(roster.Region(slices.Index(n.Regions, from)), roster.Region(slices.Index(n.Regions, to))).Delay
+}
+
 // Neighbour returns the region nearest to a region.
 func (n *Network) Neighbour(of roster.Region) roster.Region {
 	nearest := (of + 1) % roster.Region(len(n.Regions))

@@ -202,6 +202,9 @@ func (s *Scenario) validate(files tomlfile.Layers) error {
 		}
 	}
 	place(files, "traffic", s.Traffic.Validate())
+	if region := s.Traffic.StrongBuilderIn; region != "" {
+		s.Network.requireRegion(files, "traffic.strong_builder_in", region)
+	}
 	for i, fault := range s.Faults {
 		fault.validate(files, fmt.Sprintf("faults.%d.", i), &s.Network)
 	}

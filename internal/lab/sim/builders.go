@@ -56,6 +56,8 @@ type bid struct {
 
 	offeredAt time.Duration
 	entry     *relay
+	// origin, if set, is in the region from which its builder sends it to every relay.
+	origin *relay
 	// syncedAt lists the relays whose disks have ever had it, and durableAt those that had it as a valid bid.
 	syncedAt, durableAt []*relay
 	// ackedAt is the first acknowledgement, or never.
@@ -151,6 +153,14 @@ func (w *world) spoil(original *bid) *bid {
 
 func builderKey(builder int) auction.PublicKey {
 	return auction.PublicKey{byte(builder >> 8), byte(builder)}
+}
+
+// wayIn returns how long the links take from a bid's builder to a relay.
+func (w *world) wayIn(b *bid, r *relay) time.Duration {
+	if b.origin == nil || b.origin.Region == r.Region {
+		return 0
+	}
+	return w.latency(b.origin, r)
 }
 
 func (w *world) offer(b *bid, r *relay) {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -14,6 +13,8 @@ import (
 )
 
 const pollsPerBurst = 10
+
+var kestrelRegions = [len(kestrelRoundTrips)]string{"us-east", "us-west", "eu-west", "eu-north", "tokyo"}
 
 // Trial is some traffic on a healthy network of Kestrel's five regions, whose machines pay for their work.
 type Trial struct {
@@ -74,7 +75,7 @@ func (t Trial) Run() (Figures, error) {
 	}
 	var entries []traffic.Relay
 	for _, r := range w.relays {
-		entries = append(entries, traffic.Relay{Region: fmt.Sprint(r.Region)})
+		entries = append(entries, traffic.Relay{Region: kestrelRegions[r.Region]})
 	}
 	source, err := traffic.NewSource(t.Traffic, entries, t.Seed, 1)
 	if err != nil {
@@ -203,7 +204,10 @@ func (m *meter) bid(key auction.Key, planned traffic.Bid) {
 		m.records = append(m.records, b)
 	}
 	for _, entry := range planned.Relays {
-		m.after(m.costs.hop, func() { m.offer(b, m.relays[entry]) })
+		if origin := planned.Origin(entry); origin != entry {
+			b.origin = m.relays[origin]
+		}
+		m.after(m.costs.hop+m.wayIn(b, m.relays[entry]), func() { m.offer(b, m.relays[entry]) })
 	}
 }
 

@@ -82,6 +82,9 @@ func (p *process) upload(job admission.Validate, b *bid) {
 	if w.costs.hop == 0 {
 		asking = w.between(3*ms, 6*ms)
 	}
+	if !b.wholeBody {
+		asking += 2 * w.wayIn(b, p.relay)
+	}
 	w.after(asking+buildersCoding, func() { u.receive(pieces) })
 }
 

@@ -40,6 +40,8 @@ type Bid struct {
 	Encoding Encoding
 	Conduct  Conduct
 
+	// startsAt, if set, is the one of Relays from whose region the others get it.
+	startsAt *int
 	// clientNamed keeps a trace's choice of Encoding from being drawn anew.
 	clientNamed bool
 }
@@ -101,5 +103,6 @@ func NewSource(settings Settings, relays []Relay, seed uint64, first auction.Slo
 	if settings.Replays() {
 		return loadTrace(settings, relays, seed, first)
 	}
-	return &generator{settings: settings, seed: seed, relays: relays}, nil
+	strong, err := strongHome(settings.StrongBuilderIn, relays, seed)
+	return &generator{settings: settings, seed: seed, relays: relays, strong: strong}, err
 }

@@ -21,6 +21,7 @@ type generator struct {
 	settings Settings
 	seed     uint64
 	relays   []Relay
+	strong   []int
 }
 
 func (g *generator) Bids(slot auction.Slot) []Bid {
@@ -64,6 +65,7 @@ func (g *generator) Bids(slot auction.Slot) []Bid {
 	}
 	bids = append(bids, hostileBids(s, rng, builders, prices, blocks)...)
 	sortByDue(bids)
+	g.relocate(slot, bids)
 	g.limitWholeBodies(bids)
 	return bids
 }

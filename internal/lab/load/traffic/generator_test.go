@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -38,6 +39,36 @@ func TestScheduleFollowsFromSeedAndSlot(t *testing.T) {
 	require.Equal(t, generate(t, s, 1, 7), generate(t, s, 1, 7))
 	require.NotEqual(t, generate(t, s, 1, 7), generate(t, s, 2, 7))
 	require.NotEqual(t, generate(t, s, 1, 7), generate(t, s, 1, 8))
+}
+
+func TestFarTwinsAreTheSameBids(t *testing.T) {
+	s := Kestrel()
+	s.SameBidShare, s.BurstRate = 0.5, 500
+	plain := generate(t, s, 1, 1)
+	s.FarTwins = true
+	far, places := generate(t, s, 1, 1), map[int]bool{}
+	for i := range far {
+		if relays := far[i].Relays; len(relays) > 1 {
+			places[slices.Index(relays, far[i].Origin(-1))] = true
+		}
+		far[i].startsAt = nil
+	}
+	require.Equal(t, map[int]bool{0: true, 1: true, 2: true}, places)
+	require.Equal(t, plain, far)
+}
+
+func TestAStrongBuilderLeadsFromOneRegion(t *testing.T) {
+	s, relays := Kestrel(), testRelays(5, 8)
+	s.StrongBuilderIn, s.BurstRate = relays[39].Region, 500
+	bids := generate(t, s, 1, 1)
+	best := slices.MaxFunc(bids, func(a, b Bid) int { return cmp.Compare(wei(a), wei(b)) })
+	require.Zero(t, best.Builder)
+	require.Len(t, best.Relays, 1)
+	require.Equal(t, s.StrongBuilderIn, relays[best.Relays[0]].Region)
+
+	s.StrongBuilderIn = "atlantis"
+	_, err := NewSource(s, relays, 1, 1)
+	require.ErrorContains(t, err, "strong_builder_in")
 }
 
 func TestKestrelMix(t *testing.T) {

@@ -78,6 +78,10 @@ type Settings struct {
 	BigRegions  int     `toml:"big_regions"`
 	// SameBidShare of a big builder's bids go to all its regions at once.
 	SameBidShare float64 `toml:"same_bid_share"`
+	// FarTwins has such a bid start in one of those regions, and reach the others over the links.
+	FarTwins bool `toml:"far_twins"`
+	// StrongBuilderIn, if set, is the one region of the first builder, which then outbids the rest.
+	StrongBuilderIn string `toml:"strong_builder_in"`
 	// Replacing makes every bid of a big builder replaceable. Without a gateway they all use the streaming API.
 	Replacing bool `toml:"replacing"`
 	// OneRelay puts all of a region's builders at one relay: the one with
