@@ -242,10 +242,15 @@ func (n *network) call(t testing.TB, relay int, path, contentType string, body [
 	request.Header.Set("Content-Type", contentType)
 	request.Header.Set("Accept", contentType)
 	request.Header.Set("Eth-Consensus-Version", cmp.Or(n.laterFork, n.Scenario.Chain.Fork))
+	return n.do(t, request)
+}
+
+func (n *network) do(t testing.TB, request *http.Request) answer {
+	t.Helper()
 	response, err := (&http.Client{Timeout: 10 * time.Second, Transport: n.transport}).Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
-	body, err = io.ReadAll(response.Body)
+	body, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	return answer{response.StatusCode, body}
 }

@@ -26,3 +26,16 @@ None of those was built.
 How many real proposers that touches was not measured. With 145 ms out and 5 back, one simulated relay also refused a date 150 ms old, since freshness counts from when its question left.
 
 Deadlines [allow for such a clock](bugs/n-hidden-clock.md) in another way.
+
+## A client that dates its request and then connects
+
+Nimbus opens a connection for each request after it has taken the date (status-im/nimbus-eth2 0608140f, `block_payloads.nim`). Three round trips later its date was forgotten, and every relay refused it while bids rose.
+
+| Option | Why not |
+|---|---|
+| Remember winners for longer | P2 forbids serving a winner that is over 400 ms stale |
+| Move a date that has grown old | Relays would differ on whether it had, which is the bug above |
+| Move every request's moment | Other clients would wait for nothing |
+
+**Choice.** A request whose `User-Agent` starts with `Nimbus/` is for the moment 500 ms after its date, which follows from the request alone. It may then arrive up to about 700 ms after its date: three and a half round trips of 200 ms.
+Its timeout is 1,500 ms, and a near relay gives it a bid that is 500 ms newer than before. No real Nimbus was run.

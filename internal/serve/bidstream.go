@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// streamMargin is left for the last message to arrive. It is below replyMargin, since one
-	// that comes too late costs the proposer only what it added to the one before.
+	// streamMargin is left for the last message to arrive, unless the proposer names a margin. It is below replyMargin,
+	// since one that comes too late costs the proposer only what it added to the one before.
 	streamMargin = 100 * time.Millisecond
 	// These two keep a stream within the 1,024 messages that Lighthouse reads.
 	streamStep, longestStream = 10 * time.Millisecond, 10 * time.Second
@@ -125,7 +125,7 @@ func (a *API) readStreamRequest(r *http.Request) (*bidStream, error) {
 	case length > longestStream:
 		return nil, auction.Refuse(auction.Malformed, "X-Timeout-Ms may be at most %d for a bid stream", longestStream.Milliseconds())
 	}
-	return &bidStream{API: a, bidRequest: request, last: t.began.Add(max(length-streamMargin, 0))}, nil
+	return &bidStream{API: a, bidRequest: request, last: t.began.Add(max(length-cmp.Or(t.margin, streamMargin), 0))}, nil
 }
 
 // sight is the answer to one of a stream's requests.

@@ -3,6 +3,7 @@ package serve
 import (
 	"cmp"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -13,10 +14,12 @@ import (
 )
 
 const (
-	delayParameter = "headerDelay"
-	// replyMargin is left for the answer to reach the proposer. It is the same at
-	// every relay, however near, so that relays asked together choose one moment.
-	replyMargin = 200 * time.Millisecond
+	delayParameter, marginParameter = "headerDelay", "headerMargin"
+	// replyMargin is left for the answer to reach the proposer, unless it names a margin. It is the
+	// same at every relay, however near, so that relays asked together choose one moment.
+	replyMargin, leastMargin = 200 * time.Millisecond, 25 * time.Millisecond
+	// connectTime is allowed to a client that dates its request and then connects. TCP and TLS 1.2 take three round trips.
+	connectTime = 500 * time.Millisecond
 	// usualTimeout is mev-boost's, and gloasTimeout the builder specs', for a caller that does not state its own.
 	usualTimeout, gloasTimeout = 950 * time.Millisecond, 500 * time.Millisecond
 	maxTimeout                 = 3 * time.Second
@@ -30,7 +33,9 @@ type timing struct {
 	sent, began time.Time
 	timeout     time.Duration
 	// wanted is the time that headerDelay names, and at the latest the slot's last call.
-	wanted               time.Time
+	wanted time.Time
+	// margin is the one that it names, or zero.
+	margin               time.Duration
 	hasTimeout, hasDelay bool
 }
 
@@ -48,10 +53,15 @@ func (a *API) timingOf(r *http.Request, slot auction.Slot, auth eth.RequestAuth)
 	default:
 		t.timeout = usualTimeout
 	}
-	delay, asked := milliseconds(r.URL.Query().Get(delayParameter))
-	if !asked {
-		delay, asked = delayIn(auth)
+	query := r.URL.Query()
+	signed, _ := timesIn(auth)
+	named := func(parameter string) (time.Duration, bool) {
+		return milliseconds(cmp.Or(query.Get(parameter), signed.Get(parameter)))
 	}
+	if margin, asked := named(marginParameter); asked {
+		t.margin = max(margin, leastMargin)
+	}
+	delay, asked := named(delayParameter)
 	if lastCall := auction.DeadlinesOf(network.SlotDuration, network.AttestationsDue(slot), network.InGloas(slot)).Header; !asked || delay > lastCall {
 		delay = lastCall
 	}
@@ -59,19 +69,33 @@ func (a *API) timingOf(r *http.Request, slot auction.Slot, auth eth.RequestAuth)
 	return t, nil
 }
 
-// delayIn reads headerDelay from the auth's data, since Prysm drops the query of a builder's URL.
-func delayIn(auth eth.RequestAuth) (delay time.Duration, asked bool) {
-	if text, found := strings.CutPrefix(auth.Parameters(), delayParameter+"="); found {
-		return milliseconds(text)
+// timesIn reads the parameters in the auth's data, since Prysm drops the query of a builder's URL. It reports whether it knows them all.
+func timesIn(auth eth.RequestAuth) (_ url.Values, known bool) {
+	parameters, err := url.ParseQuery(auth.Parameters())
+	for name, values := range parameters {
+		if _, isTime := milliseconds(values[0]); !isTime || len(values) > 1 || name != delayParameter && name != marginParameter {
+			return nil, false
+		}
 	}
-	return 0, false
+	return parameters, err == nil
 }
 
+// connectsLate reports whether a client opens a connection for each request after it has dated it.
+// Its date may then be too old to serve, and only its name tells every relay so alike.
+func connectsLate(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "Nimbus/") }
+
 // awaitMoment returns the moment as of which to answer a request for a header, once it
-// has come. That is when the request was sent, unless it asks for a delay. Zero means now.
+// has come. That is when the request was sent, unless it asks for a delay or connects late. Zero means now.
 func (a *API) awaitMoment(r *http.Request, t timing) (time.Time, error) {
-	moment := earliest(t.wanted, t.began.Add(min(t.timeout, maxTimeout))).Add(-replyMargin)
-	if !t.hasDelay || !moment.After(t.began) {
+	moment := earliest(t.wanted, t.began.Add(min(t.timeout, maxTimeout))).Add(-cmp.Or(t.margin, replyMargin))
+	switch {
+	case t.hasDelay:
+	case connectsLate(r) && !t.sent.IsZero():
+		moment = earliest(moment, t.sent.Add(min(connectTime, t.timeout/3)))
+	default:
+		moment = t.began
+	}
+	if !moment.After(t.began) {
 		if early := t.began.Sub(a.backend.Now()) - provableAhead; early > 0 {
 			return t.sent, a.hold(r, t, early)
 		}

@@ -97,14 +97,14 @@ func (a *API) authenticateHandshake(r *http.Request, request bidRequest) (auth e
 
 // checkAddressee refuses auth that is for another builder, or asks for what this network does not do.
 func (a *API) checkAddressee(auth eth.RequestAuth) error {
-	_, delays := delayIn(auth)
+	_, known := timesIn(auth)
 	switch parameters := auth.Parameters(); {
 	case !a.isListed(auth, auth.Slot):
 		return auction.Refuse(wrongAuth, "the request auth is for %.100q, which is none of this network's URLs %q", auth.Data, a.backend.URLs(auth.Slot))
 	case strings.Contains(parameters, "delegate="):
 		return auction.Refuse(wrongAuth, "delegated request auth must be HOST?delegate=0xKEY&signature=0xSIGNATURE, in lower-case hex")
-	case parameters != "" && !delays:
-		return auction.Refuse(wrongAuth, "the request auth asks for %.100q, and this network honours no parameters but %s", parameters, delayParameter)
+	case !known:
+		return auction.Refuse(wrongAuth, "the request auth asks for %.100q, and this network honours no parameters but %s and %s, each once and in milliseconds", parameters, delayParameter, marginParameter)
 	}
 	return nil
 }

@@ -36,7 +36,7 @@ type termsForm struct {
 }
 
 // termsParameters may come with a token. Sidecars send a relay's URL with every request, and pools name themselves in it with id.
-var termsParameters = []string{"token", "filtering", "censoring", "trusted_builders", "disable_optimistic", "header_delay", delayParameter, "id"}
+var termsParameters = []string{"token", "filtering", "censoring", "trusted_builders", "disable_optimistic", "header_delay", delayParameter, marginParameter, "id"}
 
 func unknownTerm(where, name string) error {
 	return web.Invalid(where, fmt.Errorf("no terms were set, as %.100q is none of filtering, censoring, trusted_builders and disable_optimistic", name))
