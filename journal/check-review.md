@@ -876,3 +876,7 @@ No row is lost so, since that voter adds its own before it deletes them. A new t
 ## Copies of testers' cases
 
 `refound-level` has levels 8 and 9. The cases of caps send `Eth-Consensus-Version`. The proposers' `chaos` demands both of a signed filter's lists, and caught only 10 of 19 doctored slots.
+
+## Stairs (E27)
+
+E27's test is now a plain one, with one more refusal before the bid and one more size. `TestEveryFieldOfABidIsStored` leaves out `Stairs`, which only a cut has. The mutants "a ceiling spares a bid that is no higher" and "a ceiling that is given up ends nothing" follow their moved lines. These await a second reader.

@@ -94,6 +94,8 @@ type Bid struct {
 	// Pledged is set if it has passed every check but the simulator's, and stands on its builder's collateral meanwhile.
 	// Once it has passed, it comes again without.
 	Pledged bool
+	// Stairs is set only in a ceiling.
+	Stairs Stairs
 }
 
 // MaxSequence is the highest that a bid may have, which leaves room for the cut that ends it.
@@ -104,15 +106,26 @@ func Cut(key Key, builder PublicKey, sequence uint64) *Bid {
 	return &Bid{Key: key.Bare(), Rank: Rank{BlockHash: LowestRank.BlockHash, Builder: builder}, Sequence: sequence}
 }
 
-// Ceiling returns a cut that spares the bids which are worth no more than a value. If that is nothing, it is a plain cut.
-func Ceiling(key Key, builder PublicKey, sequence uint64, spares Value) *Bid {
-	cut := Cut(key, builder, sequence)
-	cut.Rank.Value = spares
+// Ceiling returns a cut that ends just the bids which some stairs do. It has the sequence and value of the last.
+func Ceiling(key Key, builder PublicKey, stairs Stairs) *Bid {
+	last := stairs[len(stairs)-1]
+	cut := Cut(key, builder, last.Sequence)
+	if last.Spares != (Value{}) {
+		cut.Rank.Value, cut.Stairs = last.Spares, stairs
+	}
 	return cut
 }
 
 // IsCeiling reports whether the bid is a cut that spares some.
 func (b *Bid) IsCeiling() bool { return b.IsCut() && b.Rank.Value != Value{} }
+
+// AllStairs returns a ceiling's. One from an earlier checkpoint has only its last.
+func (b *Bid) AllStairs() Stairs {
+	if len(b.Stairs) == 0 {
+		return Stairs{{b.Sequence, b.Rank.Value}}
+	}
+	return b.Stairs
+}
 
 // IsCut reports whether Cut or Ceiling made the bid.
 func (b *Bid) IsCut() bool { return b.Replaceable() && b.ID == Hash{} }

@@ -189,7 +189,7 @@ func (k *Keeper) Withdraw(bid *auction.Bid, waiting ...func(won bool)) {
 // cut adds a cut to the round that is about to start.
 func (k *Keeper) cut(step *auction.Bid) *round {
 	key, builder := step.Key, step.Rank.Builder
-	cut := message.Cut{Builder: builder, Sequence: step.Sequence, Pledged: step.Pledged, Spares: step.Rank.Value, VisibleAt: k.node.CutStamp()}
+	cut := message.Cut{Builder: builder, Sequence: step.Sequence, Pledged: step.Pledged, Stairs: step.Stairs, VisibleAt: k.node.CutStamp()}
 	// It must leave no gap before a later bid that is stored already.
 	for _, lanes := range []register.Lanes{k.window.Lanes(key), k.window.Unpledged(key)} {
 		if at, found := lanes.Of(builder).Reaches(step); found {
@@ -229,7 +229,7 @@ func (k *Keeper) end(r *round, won bool) {
 	for _, cut := range r.Cuts.Cuts {
 		l := k.find(r.Key, &cut.Builder)
 		switch {
-		case l == nil || cut.Spares != auction.Value{}:
+		case l == nil || len(cut.Stairs) > 0:
 			continue
 		case won:
 			l.confirmed = max(l.confirmed, cut.Sequence)
@@ -249,7 +249,11 @@ func (k *Keeper) Receive(from host.Route, m message.Message) {
 		k.onLowered(m)
 	case *message.Cuts:
 		for _, cut := range m.Cuts {
-			k.node.MergeCut(auction.Ceiling(m.Key, cut.Builder, cut.Sequence, cut.Spares).AsPledged(cut.Pledged), cut.VisibleAt)
+			step := auction.Cut(m.Key, cut.Builder, cut.Sequence).AsPledged(cut.Pledged)
+			if len(cut.Stairs) > 0 {
+				step = auction.Ceiling(m.Key, cut.Builder, cut.Stairs)
+			}
+			k.node.MergeCut(step, cut.VisibleAt)
 		}
 		if m.Key.Slot >= k.window.Oldest() && k.node.Vote(m.Key.Slot) {
 			k.Send(from, &message.CutVote{Asked: m.Asked, Round: m.Round})

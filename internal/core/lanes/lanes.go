@@ -106,7 +106,7 @@ type lane struct {
 	// cutAt is the highest sequence in a round that is under way, and confirmed the highest that a quorum has.
 	cutAt, confirmed uint64
 	// sought and ceilings are the same for cuts that name a value.
-	sought, ceilings ceilings
+	sought, ceilings auction.Stairs
 	nextCeiling      time.Duration
 }
 

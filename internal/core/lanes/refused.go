@@ -63,14 +63,14 @@ func (k *Keeper) holds(l *lane, offer Offer, why *auction.Refusal, arrived time.
 	return true
 }
 
-// ceiling returns the cut that ends just the bids which an offer lowers.
-func (o *Offer) ceiling() *auction.Bid {
-	return auction.Ceiling(o.Key, o.Rank.Builder, o.Sequence, o.Rank.Value)
+// stair returns the one that ends just the bids which an offer lowers.
+func (o *Offer) stair() auction.Stair {
+	return auction.Stair{Sequence: o.Sequence, Spares: o.Rank.Value}
 }
 
 // hasEnded reports whether a quorum has ended every bid that an offer lowers.
 func (l *lane) hasEnded(offer Offer) bool {
-	return offer.Sequence <= l.confirmed || l.ceilings.imply(offer.ceiling())
+	return offer.Sequence <= l.confirmed || l.ceilings.Imply(offer.stair())
 }
 
 // isSettled reports whether a refusal may be given. For a slot that is not on sale, a quorum must still know
@@ -84,13 +84,14 @@ func (k *Keeper) disown(l *lane) {
 	if len(l.declined)+len(l.refusals) == 0 {
 		return
 	}
-	var wanted ceilings
-	l.declined = slices.DeleteFunc(l.declined, l.hasEnded)
+	var wanted auction.Stairs
+	fits := k.hasRoomFor(l)
+	l.declined = slices.DeleteFunc(l.declined, func(o Offer) bool { return l.hasEnded(o) || !fits(o.stair()) })
 	if !k.TooLate(l.key.Slot) { // or a relay that is cut off would ask for votes until it was mended
 		top := k.window.Unpledged(l.key).Of(l.latest.Rank.Builder).Top()
 		for _, offer := range l.declined {
 			if (top == nil || top.Sequence < offer.Sequence) && (!offer.overtaken || k.unanswered[l.latest.Request] == nil) {
-				wanted = wanted.with(offer.ceiling())
+				wanted = wanted.With(offer.stair())
 			}
 		}
 	}
@@ -98,10 +99,12 @@ func (k *Keeper) disown(l *lane) {
 		switch {
 		case k.isSettled(l, r):
 			k.Refuse(r.Request, r.why)
+		case !fits(r.stair()):
+			k.Refuse(r.Request, tooMany)
 		case k.Now >= r.deadline:
 			k.Refuse(r.Request, unconfirmed)
 		default:
-			wanted = wanted.with(r.ceiling())
+			wanted = wanted.With(r.stair())
 			return false
 		}
 		return true

@@ -17,13 +17,13 @@ type Cuts struct {
 	Cuts  []Cut
 }
 
-// Cut ends a builder's bids that have a lower sequence, from a network time on. If Spares is set, it ends only those that are worth more.
+// Cut ends a builder's bids that have a lower sequence, from a network time on. If Stairs is set, it ends only those that they do.
 type Cut struct {
 	Builder   auction.PublicKey
 	Sequence  uint64
 	Pledged   bool
 	VisibleAt time.Duration
-	Spares    auction.Value
+	Stairs    auction.Stairs
 }
 
 // CutVote says that the sender has merged the cuts of a round.

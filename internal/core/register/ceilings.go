@@ -1,7 +1,6 @@
 package register
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -25,26 +24,28 @@ type Ceiling struct {
 type CeilingName [8]byte
 
 func nameCeiling(s Step) CeilingName {
-	named := binary.BigEndian.AppendUint64(slices.Concat(s.Bid.Rank.Builder[:], s.Bid.Rank.Value[:]), s.Bid.Sequence)
-	sum := sha256.Sum256(binary.BigEndian.AppendUint64(named, uint64(s.VisibleAt)))
+	named := binary.BigEndian.AppendUint64(slices.Clone(s.Bid.Rank.Builder[:]), uint64(s.VisibleAt))
+	for _, stair := range s.Bid.AllStairs() {
+		named = binary.BigEndian.AppendUint64(append(named, stair.Spares[:]...), stair.Sequence)
+	}
+	sum := sha256.Sum256(named)
 	return CeilingName(sum[:])
 }
 
-// Ends reports whether a ceiling ends a bid. It leaves a firm one that is pledged.
-func Ends(ceiling, bid *auction.Bid) bool {
-	return bid.Sequence != 0 && bid.Sequence < ceiling.Sequence && bid.Rank.Builder == ceiling.Rank.Builder && isBelow(ceiling, bid)
+// ends reports whether a ceiling ends a bid. It leaves a firm one that is pledged.
+func ends(ceiling, bid *auction.Bid) bool {
+	return bid.Rank.Builder == ceiling.Rank.Builder && ceiling.AllStairs().End(bid)
 }
 
-// Implies reports whether a ceiling ends every bid that another does.
-func Implies(ceiling, other *auction.Bid) bool {
-	return ceiling.Sequence >= other.Sequence && ceiling.Rank.Builder == other.Rank.Builder && !isBelow(other, ceiling)
+// implies reports whether a ceiling ends every bid that another does.
+func implies(ceiling, other *auction.Bid) bool {
+	return ceiling.Sequence >= other.Sequence && ceiling.Rank.Builder == other.Rank.Builder &&
+		!slices.ContainsFunc(other.AllStairs(), func(s auction.Stair) bool { return !ceiling.AllStairs().Imply(s) })
 }
-
-func isBelow(a, b *auction.Bid) bool { return bytes.Compare(a.Rank.Value[:], b.Rank.Value[:]) < 0 }
 
 // Merge returns the ceilings with one added, and whether that changed them.
 func (cs Ceilings) Merge(step Step) (_ Ceilings, changed bool) {
-	covers := func(a, b Step) bool { return a.VisibleAt <= b.VisibleAt && Implies(a.Bid, b.Bid) }
+	covers := func(a, b Step) bool { return a.VisibleAt <= b.VisibleAt && implies(a.Bid, b.Bid) }
 	if slices.ContainsFunc(cs, func(held Ceiling) bool { return covers(held.Step, step) }) {
 		return cs, false
 	}
@@ -61,7 +62,7 @@ func (cs Ceilings) Merge(step Step) (_ Ceilings, changed bool) {
 // Cuts returns the plain cuts that they make for a step. None counts before its ceiling, or the step, does.
 func (cs Ceilings) Cuts(step Step) (cuts []Step) {
 	for _, c := range cs {
-		if bid := step.Bid; Ends(c.Bid, bid) {
+		if bid := step.Bid; ends(c.Bid, bid) {
 			cuts = append(cuts, Step{Bid: auction.Cut(bid.Key, bid.Rank.Builder, bid.Sequence+1), VisibleAt: max(c.VisibleAt, step.VisibleAt), Deadline: c.Deadline, NewAt: c.NewAt})
 		}
 	}
@@ -74,7 +75,7 @@ func (cs Ceilings) Forget(lanes Lanes, horizon, now time.Duration) Ceilings {
 	needless := func(c Ceiling) bool {
 		return slices.ContainsFunc(lanes.Of(c.Bid.Rank.Builder).steps, func(s Step) bool { return settled(s) && s.Bid.Sequence >= c.Bid.Sequence }) ||
 			slices.ContainsFunc(cs, func(other Ceiling) bool {
-				return settled(other.Step) && Implies(other.Bid, c.Bid) && !Implies(c.Bid, other.Bid)
+				return other.Bid != c.Bid && settled(other.Step) && implies(other.Bid, c.Bid) && !implies(c.Bid, other.Bid)
 			})
 	}
 	if !slices.ContainsFunc(cs, needless) {

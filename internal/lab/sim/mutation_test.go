@@ -166,6 +166,8 @@ var stories = map[string]string{
 	"a quorum settles no tie for the higher bid":               "TestNoDateIsRefusedWhenThatLeavesABareQuorum",
 
 	"a refusal waits for a quorum's ceiling":           "TestARefusalWaitsForItsCeiling",
+	"a ceiling spares a bid between two stairs":        "TestManyRefusedRaisesEndNoBidThatAnotherRelayIsSimulating",
+	"a ceiling has every stair":                        "TestABidIsEndedByTheOneOfManyRefusedOffersThatLowersIt",
 	"a ceiling that is given up ends nothing":          "TestARefusalWaitsForItsCeiling",
 	"a refusal outwaits a bid that waits for its slot": "TestARefusedLoweringEndsABidThatWaitsForItsParent",
 	"a slot that is on sale takes ceilings":            "TestARefusedLoweringEndsABidInASlotThatOnlyItsOwnRelayHasHeardOf",

@@ -3,14 +3,12 @@ package sim
 import (
 	"fmt"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -258,7 +256,7 @@ func TestABuilderThatRaisesPastALimitKeepsItsBidAndSwellsNoPull(t *testing.T) {
 		}
 		s.settleOn(key, kept)
 		require.Equal(t, unfitTrace, last.refusal)
-		require.Less(t, most, 2*16*5, "two relays each send up to 16 in a round, and five rounds' are kept")
+		require.Less(t, most, 2*16*5, "a pull names each step")
 	})
 }
 
@@ -335,31 +333,60 @@ func TestARefusalThatWaitsIsATask(t *testing.T) {
 	})
 }
 
-// raiseWhileSimulated has raises refused at one relay while another checks a bid that none of them lowers.
-func (s story) raiseWhileSimulated(raises uint64) error {
+// raiseAround has raises refused at one relay while another checks a bid that was sent after the first two.
+// It returns that bid, and the one that is served in the end.
+func (s story) raiseAround(wei, raises uint64) (sent, served *bid) {
 	key, refusing := s.open(1), s.follower(euNorth)
 	s.replacing, s.simulation = true, 1500*ms
 	s.runFor(settleTime)
-	s.offer(s.unfitBid(key, 100, 2), refusing)
-	kept := s.sequence(s.newBid(key, 101, 2))
-	s.offer(kept, s.follower(usEast))
+	for _, before := range []uint64{99, 100} { // the first has a ceiling to itself
+		s.runFor(20 * ms)
+		s.offer(s.unfitBid(key, before, 2), refusing)
+	}
+	sent = s.sequence(s.newBid(key, wei, 2))
+	s.offer(sent, s.follower(usEast))
 	for i := range raises {
 		s.runFor(10 * ms)
 		s.offer(s.unfitBid(key, 102+10*i, 2), refusing)
 	}
 	s.runFor(3 * time.Second)
-	if a := s.header(s.follower(euWest), key); s.ledger.find(a.Bid) != kept {
-		s.violations = slices.DeleteFunc(s.violations, func(v Violation) bool { return v.Property == Stands })
-		return fmt.Errorf("the answer was %v, though nothing lowered %v", s.outcome(a), kept)
-	}
-	return nil
+	return sent, s.ledger.find(s.header(s.follower(euWest), key).Bid)
 }
 
 func TestManyRefusedRaisesEndNoBidThatAnotherRelayIsSimulating(t *testing.T) {
-	var breach error
-	tellInSlotsOf(t, 12*time.Second, func(s story) { require.NoError(t, s.raiseWhileSimulated(15)) })
-	tellInSlotsOf(t, 12*time.Second, func(s story) { breach = s.raiseWhileSimulated(20) })
-	knownbug.Expect(t, "E27", breach)
+	for _, raises := range []uint64{15, 20, 120} {
+		tellInSlotsOf(t, 12*time.Second, func(s story) {
+			sent, served := s.raiseAround(101, raises)
+			require.Same(t, sent, served)
+		})
+	}
+}
+
+func TestABidIsEndedByTheOneOfManyRefusedOffersThatLowersIt(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		_, served := s.raiseAround(103, 20)
+		require.Nil(t, served)
+	})
+}
+
+func TestALaneThatHasNoRoomForMoreStairsRefusesForNowAndKeepsItsBid(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		key, entry := s.open(1), s.follower(usEast)
+		kept := s.store(key, 100, 2, entry)
+		var last *bid
+		s.replacing = false // or each refusal is followed by a header at every relay
+		for i := range uint64(2500) {
+			last = s.unfitBid(key, 101+i, 2)
+			s.offer(last, entry)
+			s.runFor(ms)
+		}
+		s.runFor(staleLimit)
+		require.Equal(t, auction.Overloaded, last.refusal.Code)
+		s.replacing = true
+		s.settleOn(key, kept)
+		require.Equal(t, auction.Malformed, s.answerTo(s.unfitBid(key, 99, 2), entry))
+		s.settleOn(key, nil)
+	})
 }
 
 // lowerOnALoneParent has a lowering refused by a relay that has refused offers on other parents with no auction.

@@ -31,7 +31,7 @@ func TestKeysOnDisk(t *testing.T) {
 // This fails if a bid gains a field that its form on disk lacks.
 func TestEveryFieldOfABidIsStored(t *testing.T) {
 	require.NoError(t, quick.Check(func(bid auction.Bid, receivedAt int64) bool {
-		bid.Raises, bid.Sequence, bid.Pledged = false, 0, false // only messages carry them, as no bid enters a register from a disk
+		bid.Raises, bid.Sequence, bid.Pledged, bid.Stairs = false, 0, false, nil // only messages carry them, as no bid enters a register from a disk
 		written := &entry{Bid: bid, ReceivedAt: receivedAt}
 		read, err := parseEntry(bidPrefix, written.value())
 		require.NoError(t, err)
