@@ -24,7 +24,7 @@ type driver struct {
 	collect func()
 	// perform carries out an effect. It runs under the lock, so it must not block.
 	perform func(host.Effect)
-	// publish is given the winners after each event that may have changed them, under the lock too.
+	// publish is given the winners after each turn of the lock that may have changed them, under the lock too.
 	publish func(*headers.Snapshot)
 
 	// gather runs a function, and then sends the messages that it queued, with no hand-off to another thread.
@@ -81,17 +81,10 @@ func (d *driver) tick() {
 // step gives the node one event, and sends the messages that come of it.
 func (d *driver) step(event node.Event) {
 	d.gather(func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.apply(event)
-	})
-}
-
-// apply must be called under the lock.
-func (d *driver) apply(event node.Event) {
-	d.look(func(epochs *membership.Epochs, now node.Time) {
-		d.dispatch(epochs.Step(now, event))
-		d.publish(epochs.Snapshot())
+		d.inspect(func(epochs *membership.Epochs, now node.Time) {
+			d.dispatch(epochs.Step(now, event))
+			d.publish(epochs.Snapshot())
+		})
 	})
 }
 
@@ -116,7 +109,7 @@ func (d *driver) post(m node.Received) {
 	d.inbox = append(d.inbox, m)
 }
 
-// readInbox gives the node the posted messages in one turn of the lock. With full cores each turn
+// readInbox gives the node the posted messages in one turn of the lock, with one snapshot. With full cores each turn
 // can take milliseconds to come, so a turn for each message would let them pile up for seconds.
 func (d *driver) readInbox(catchUp func()) {
 	d.inboxMu.Lock()
@@ -127,11 +120,15 @@ func (d *driver) readInbox(catchUp func()) {
 		return
 	}
 	catchUp() // a reply vouches for this relay's view of the chain
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, m := range messages {
-		d.apply(m)
-	}
+	d.inspect(func(epochs *membership.Epochs, now node.Time) {
+		for i, m := range messages {
+			if i > 0 {
+				now = d.begin()
+			}
+			d.dispatch(epochs.Step(now, m))
+		}
+		d.publish(epochs.Snapshot())
+	})
 }
 
 // inspect runs a function under the lock. The clocks are read there too, so that
@@ -139,22 +136,23 @@ func (d *driver) readInbox(catchUp func()) {
 func (d *driver) inspect(look func(*membership.Epochs, node.Time)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.look(look)
+	defer guard.Fatal()
+	look(d.epochs, d.begin())
+	if wake := d.epochs.NextWake(); wake != d.timerAt {
+		d.timerAt = wake
+		d.timer.Reset(wake - d.now().Mono)
+	}
 }
 
-func (d *driver) look(look func(*membership.Epochs, node.Time)) {
-	defer guard.Fatal()
+// begin comes before each event. It tells the node what has happened outside the lock, and returns the time.
+func (d *driver) begin() node.Time {
 	now := d.now()
 	d.collect()
 	for _, bid := range d.takeServed() {
 		d.dispatch(d.epochs.Step(now, node.Served{Bid: bid}))
 		d.publish(d.epochs.Snapshot())
 	}
-	look(d.epochs, now)
-	if wake := d.epochs.NextWake(); wake != d.timerAt {
-		d.timerAt = wake
-		d.timer.Reset(wake - now.Mono)
-	}
+	return now
 }
 
 // dispatch carries out effects. Call it under the lock.

@@ -94,6 +94,7 @@ func (r *Relay) rostersChanged(epochs []membership.Epoch) {
 	}
 	r.shareTables(epochs)
 	r.rosters.Store(held)
+	r.waiver.MembersChanged()
 }
 
 // review answers the protocol's question of how far repair and the tables have got.

@@ -128,6 +128,8 @@ func (d *DB) openLocked(prepare func() error) error {
 	options.FS, options.Lock, options.Logger = files, lock, pebbleLog{d.log}
 	// A flush that excises reads tables, which a blown fuse may have discarded. Pebble would retry it for ever.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// The default also wakes every 100 ms, in case more compactions may run at once. Here that is always one.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.EventListener = &pebble.EventListener{
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { d.noteCorruption(files, info) },
 		BackgroundError: func(err error) { d.log.Debug("maintenance failed", "error", err) },

@@ -1,5 +1,10 @@
 package wait
 
+import (
+	"context"
+	"time"
+)
+
 // Signal wakes the one goroutine that receives from it.
 type Signal chan struct{}
 
@@ -12,4 +17,14 @@ func (s Signal) Raise() {
 	case s <- struct{}{}:
 	default:
 	}
+}
+
+// Await sleeps until the signal is raised or a limit has passed, and reports whether ctx is still live.
+func (s Signal) Await(ctx context.Context, limit time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-s:
+	case <-time.After(limit):
+	}
+	return ctx.Err() == nil
 }

@@ -41,6 +41,8 @@ type Client struct {
 	networkTime func() time.Time
 	// public are the Gloas blocks of the last two epochs that GuardStake compares with the chain, by root.
 	public map[auction.Hash]*eth.SignedBlock
+	// publicNoted wakes KeepEvidence, if that runs.
+	publicNoted wait.Signal
 	// changed wakes the reporter.
 	changed wait.Signal
 }

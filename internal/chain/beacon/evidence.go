@@ -13,16 +13,19 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 )
 
-const evidenceEvery = 50 * time.Millisecond
-
 // KeepEvidence keeps in a folder the blocks that GuardStake may need, and takes back those of the last run.
 // A node may no longer show a block that has lost, so a restart would otherwise cost the stake its report.
 func (c *Client) KeepEvidence(ctx context.Context, dir string) {
+	noted := wait.NewSignal()
+	c.mu.Lock()
+	c.publicNoted = noted
+	c.mu.Unlock()
 	kept := c.loadEvidence(dir)
-	for range wait.Every(ctx, evidenceEvery) {
+	for ok := true; ok; ok = noted.Await(ctx, c.network.SlotDuration) {
 		if err := c.saveEvidence(dir, kept); err != nil {
 			c.logger.Warn("could not store the blocks that guard the stake", "error", err)
 			wait.For(ctx, c.network.SlotDuration)
+			noted.Raise()
 		}
 	}
 	_ = c.saveEvidence(dir, kept) // the relay is stopping

@@ -45,6 +45,7 @@ func (c *Client) NotePublic(block *eth.SignedBlock) {
 	}
 	if inSlot < maxPublic {
 		c.public[block.Root] = block
+		c.publicNoted.Raise()
 	}
 }
 

@@ -59,6 +59,14 @@ func (t *Turns) InSeason(untilSlot time.Duration) bool {
 	return untilSlot <= t.slotDuration/5 && -untilSlot < t.slotDuration/24
 }
 
+// UntilSeason returns how long no turn can be taken for any slot, at a time into one.
+func (t *Turns) UntilSeason(intoSlot time.Duration) time.Duration {
+	if t.InSeason(-intoSlot) {
+		return 0
+	}
+	return max(t.slotDuration-intoSlot-t.slotDuration/5, 0)
+}
+
 // Has reports whether a turn of this relay's has come, and is still unused.
 func (t *Turns) Has(o Occasion) bool {
 	// Gossip takes a slot's bids for a slot and a quarter. So an earlier run's no longer count, whatever its clock said.

@@ -55,6 +55,8 @@ func (c *Crier) Run(ctx context.Context) {
 				posts.Go(func() { c.publish(ctx, bid) })
 			}
 		}
+		now := c.Now()
+		wait.For(ctx, min(turns.UntilSeason(now.Sub(id.Network.SlotStart(id.Network.SlotAt(now)))), time.Second)) // network time may jump
 	}
 }
 

@@ -30,11 +30,13 @@ type Waiver struct {
 	trusts sync.Map
 	// settled is set once the waiver is given, or the voters have had their time to give it.
 	settled atomic.Bool
+	// due is raised when there may be a voter to ask.
+	due wait.Signal
 }
 
 // NewWaiver also tells peers whether this relay has a simulator.
 func NewWaiver(self roster.RelayID, simulates bool, peers rpc.Peers, members func() *roster.Roster) *Waiver {
-	w := &Waiver{self: self, simulates: simulates, peers: peers, members: members}
+	w := &Waiver{self: self, simulates: simulates, peers: peers, members: members, due: wait.NewSignal()}
 	w.trusts.Store(self, !simulates)
 	w.settled.Store(simulates)
 	askSimulates.Handle(peers, func(context.Context, roster.RelayID, struct{}) (bool, error) { return simulates, nil })
@@ -59,6 +61,9 @@ func (w *Waiver) Await(ctx context.Context) {
 	}
 }
 
+// MembersChanged has any new voters asked. It never waits.
+func (w *Waiver) MembersChanged() { w.due.Raise() }
+
 // Run asks each voter apart, so that a dead one holds up no bid.
 func (w *Waiver) Run(ctx context.Context) {
 	if w.simulates {
@@ -68,13 +73,13 @@ func (w *Waiver) Run(ctx context.Context) {
 	defer calls.Wait()
 	var busy sync.Map
 	defer w.settled.Store(true)
-	for ok, began := true, time.Now(); ok; ok = wait.For(ctx, firstPause) {
+	for ok, began := true, time.Now(); ok; ok = wait.For(ctx, firstPause) && (!w.IsSettled() || w.due.Await(ctx, askAgainAfter)) {
 		if !w.IsSettled() && (w.IsGiven() || time.Since(began) > survey.Patience) {
 			w.settled.Store(true)
 		}
 		for _, id := range w.members().AllVoters() {
 			if _, asked := busy.LoadOrStore(id, nil); !asked && id != w.self {
-				calls.Go(func() { w.ask(ctx, id); busy.Delete(id) })
+				calls.Go(func() { w.ask(ctx, id); busy.Delete(id); w.due.Raise() })
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package policy_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,4 +39,26 @@ func TestOnlyAQuorumMayGoWithoutSimulators(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTheVotersOfANewRosterAreAskedAtOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		with := func(a, b roster.RelayID) []roster.Member {
+			return []roster.Member{{ID: 0, Voter: true}, {ID: a, Region: 1, Voter: true}, {ID: b, Region: 2, Voter: true}}
+		}
+		peers := replicatedtest.New(t, append(with(1, 2), roster.Member{ID: 3, Region: 1}, roster.Member{ID: 4, Region: 2}))
+		var members atomic.Pointer[roster.Roster]
+		members.Store(peers.Roster)
+		waiver := policy.NewWaiver(0, false, peers.Ports[0], members.Load)
+		for id := roster.RelayID(1); id <= 4; id++ {
+			policy.NewWaiver(id, false, peers.Ports[id], members.Load)
+		}
+		go waiver.Run(t.Context())
+		time.Sleep(time.Second)
+		members.Store(replicatedtest.New(t, with(3, 4)).Roster)
+		require.False(t, waiver.IsGiven())
+		waiver.MembersChanged()
+		time.Sleep(100 * time.Millisecond)
+		require.True(t, waiver.IsGiven())
+	})
 }

@@ -59,7 +59,7 @@ type bulkSender struct {
 func newBulkSender(t *Transport, bitsPerSecond int64) *bulkSender {
 	return &bulkSender{
 		t: t, ceiling: float64(bitsPerSecond) / 8, wake: wait.NewSignal(), timer: time.NewTimer(0), active: map[*peer]struct{}{},
-		writer: udp.NewWriter(t.sockets[bulkClass]),
+		writer: t.sockets.writers[bulkClass],
 		buffer: make([]byte, 0, udp.MaxRun), shards: make([]shardID, 0, maxBurstShards),
 	}
 }

@@ -70,7 +70,7 @@ type controlSender struct {
 
 func newControlSender(t *Transport) *controlSender {
 	return &controlSender{
-		t: t, wake: wait.NewSignal(), writer: udp.NewWriter(t.sockets[controlClass]),
+		t: t, wake: wait.NewSignal(), writer: t.sockets.writers[controlClass],
 		buffer: make([]byte, 0, packetsPerWrite*BasePacketSize),
 	}
 }

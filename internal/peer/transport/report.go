@@ -162,7 +162,7 @@ func (t *Transport) takeReport(p *peer, ride bool, now time.Time) []byte {
 		r.timer.Stop()
 	}
 	p.mu.Unlock()
-	out.Behind = len(unfinished) > 0 && (udp.HasUnread(t.sockets[bulkClass]) || t.readingBulk.Load())
+	out.Behind = len(unfinished) > 0 && (udp.HasUnread(t.sockets.conns[bulkClass]) || t.readingBulk.Load())
 	// The gaps are read last, so that they name no shard which the tally has counted.
 	for _, h := range unfinished {
 		out.Gaps = t.assemblers[bulkClass].appendGaps(out.Gaps, from, h.message)

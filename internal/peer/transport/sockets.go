@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -16,12 +17,25 @@ const (
 	wantReceiveBuffer = 4 << 20
 )
 
-// sockets is a socket for each class, on one port. Where a port cannot be split they are the same.
-type sockets [classCount]*net.UDPConn
+// sockets has, on one port, a socket that reads each class and one that writes it. Where a port cannot be split they are all the same.
+type sockets struct {
+	conns   [classCount]*net.UDPConn
+	writers [classCount]*udp.Writer
+	opened  []io.Closer
+}
 
 // packetWriter is a udp.Writer, or a test's link.
 type packetWriter interface {
 	Write(runs ...udp.Run) (refused int)
+}
+
+// socketOptions are for both of a class's sockets, since the kernel may ask either whether to coalesce.
+var socketOptions = [classCount]func(*net.UDPConn){
+	controlClass: udp.Prioritize,
+	bulkClass: func(conn *net.UDPConn) {
+		udp.Coalesce(conn)
+		_ = conn.SetWriteBuffer(bulkSendBuffer) // a larger one works too
+	},
 }
 
 func openSockets(address string, log *slog.Logger) (sockets, error) {
@@ -36,21 +50,28 @@ func openSockets(address string, log *slog.Logger) (sockets, error) {
 	bulk, err := udp.Split(control, byte(packetBulk))
 	if err != nil {
 		log.Info("control and bulk packets share one socket", "reason", err)
-		bulk = control
-	} else {
-		udp.Prioritize(control)
-		_ = bulk.SetWriteBuffer(bulkSendBuffer) // a larger one works too
+		udp.Coalesce(control)
+		return sockets{
+			[classCount]*net.UDPConn{control, control}, [classCount]*udp.Writer{udp.NewWriter(control), udp.NewWriter(control)}, []io.Closer{control},
+		}, nil
 	}
-	udp.Coalesce(bulk)
-	return sockets{controlClass: control, bulkClass: bulk}, nil
+	s := sockets{conns: [classCount]*net.UDPConn{controlClass: control, bulkClass: bulk}, opened: []io.Closer{control, bulk}}
+	for class, setOptions := range socketOptions {
+		setOptions(s.conns[class])
+		writer, outlet, err := udp.NewOutlet(control, setOptions)
+		if err != nil {
+			return sockets{}, errors.Join(err, s.close())
+		}
+		s.writers[class], s.opened = writer, append(s.opened, outlet)
+	}
+	return s, nil
 }
 
-func (s sockets) split() bool { return s[controlClass] != s[bulkClass] }
+func (s *sockets) split() bool { return s.conns[controlClass] != s.conns[bulkClass] }
 
-func (s sockets) close() error {
-	err := s[controlClass].Close()
-	if s.split() {
-		err = errors.Join(err, s[bulkClass].Close())
+func (s *sockets) close() (err error) {
+	for _, socket := range s.opened {
+		err = errors.Join(err, socket.Close())
 	}
 	return err
 }
@@ -98,7 +119,7 @@ func (t *Transport) writeNow(p *peer, packet []byte) {
 		return
 	}
 	t.counters.sent(p, len(packet))
-	if _, err := t.sockets[controlClass].WriteToUDP(packet, addr); err != nil {
+	if _, err := t.sockets.conns[controlClass].WriteToUDP(packet, addr); err != nil {
 		t.counters.sendErrors.Add(1)
 	}
 }

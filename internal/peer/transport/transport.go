@@ -84,7 +84,7 @@ func Listen(config Config) (*Transport, error) {
 
 // Addr returns the address that the transport is bound to.
 func (t *Transport) Addr() netip.AddrPort {
-	addr, _ := t.sockets[controlClass].LocalAddr().(*net.UDPAddr)
+	addr, _ := t.sockets.conns[controlClass].LocalAddr().(*net.UDPAddr)
 	return addr.AddrPort()
 }
 
@@ -103,10 +103,10 @@ func (t *Transport) HandleRestart(handler func(roster.RelayID)) { t.onRestart = 
 // Run sends and receives until ctx ends, then closes the port and returns nil.
 func (t *Transport) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return udp.NewReader(t.sockets[bulkClass], 8, udp.MaxRun).Each(t.receiveBulkRuns) })
+	group.Go(func() error { return udp.NewReader(t.sockets.conns[bulkClass], 8, udp.MaxRun).Each(t.receiveBulkRuns) })
 	if t.sockets.split() {
 		group.Go(func() error {
-			return udp.NewReader(t.sockets[controlClass], controlBatch, BasePacketSize).Each(t.receiveControlRuns)
+			return udp.NewReader(t.sockets.conns[controlClass], controlBatch, BasePacketSize).Each(t.receiveControlRuns)
 		})
 	}
 	for _, loop := range []func(context.Context){t.control.run, t.bulk.run, t.greet, t.keepWarm} {

@@ -19,6 +19,10 @@ type batchConn struct {
 	raw       syscall.RawConn
 	headers   []batchHeader
 	envelopes []envelope
+	// filled is how many headers the last read changed, and so the next must set again.
+	filled int
+	// unwatched is set for a socket that Go's poller does not know.
+	unwatched bool
 }
 
 // batchHeader is the kernel's struct mmsghdr.
@@ -40,10 +44,15 @@ func newBatchConn(conn *net.UDPConn) *batchConn {
 	return &batchConn{raw: raw}
 }
 
-// ReadBatch fills in messages of one buffer each. Their addresses last until the next call.
+// ReadBatch fills in messages of one buffer each, which must be the same ones at every call. Their addresses last until the next.
 func (c *batchConn) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
-	c.describe(messages)
+	if len(c.headers) == 0 {
+		c.resize(len(messages))
+		c.filled = len(messages)
+	}
+	c.describe(messages[:c.filled])
 	n, err := c.call(c.raw.Read, unix.SYS_RECVMMSG)
+	c.filled = n
 	for i := range n {
 		m, h, e := &messages[i], &c.headers[i], &c.envelopes[i]
 		e.source = e.address.get()
@@ -54,17 +63,36 @@ func (c *batchConn) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
 
 // WriteBatch sends messages of one buffer each, and returns how many went.
 func (c *batchConn) WriteBatch(messages []ipv4.Message, _ int) (int, error) {
+	c.resize(len(messages))
 	c.describe(messages)
 	for i := range messages {
 		to, _ := messages[i].Addr.(*net.UDPAddr)
 		c.envelopes[i].address.set(to)
 	}
+	if c.unwatched {
+		return c.call(c.whenRoom, unix.SYS_SENDMMSG)
+	}
 	return c.call(c.raw.Write, unix.SYS_SENDMMSG)
 }
 
+// whenRoom does the poller's job for a socket that it does not know. It looks up now and then, to see if that has been closed.
+func (c *batchConn) whenRoom(try func(fd uintptr) bool) (err error) {
+	const patienceMs = 100
+	for done := false; !done && err == nil; {
+		err = c.raw.Control(func(fd uintptr) {
+			if done = try(fd); !done {
+				_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, patienceMs) //nolint:gosec // a descriptor fits
+			}
+		})
+	}
+	return err
+}
+
+func (c *batchConn) resize(count int) {
+	c.headers, c.envelopes = slices.Grow(c.headers[:0], count)[:count], slices.Grow(c.envelopes[:0], count)[:count]
+}
+
 func (c *batchConn) describe(messages []ipv4.Message) {
-	c.headers = slices.Grow(c.headers[:0], len(messages))[:len(messages)]
-	c.envelopes = slices.Grow(c.envelopes[:0], len(messages))[:len(messages)]
 	for i := range messages {
 		m, h, e := &messages[i], &c.headers[i], &c.envelopes[i]
 		e.buffer.Base = unsafe.SliceData(m.Buffers[0]) //nolint:gosec // for the kernel
@@ -79,7 +107,7 @@ func (c *batchConn) call(whenReady func(func(fd uintptr) bool) error, trap uintp
 	var count uintptr
 	var errno syscall.Errno
 	err := whenReady(func(fd uintptr) (done bool) {
-		count, _, errno = unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&c.headers[0])), uintptr(len(c.headers)), 0, 0, 0) //nolint:gosec // for the kernel
+		count, _, errno = unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&c.headers[0])), uintptr(len(c.headers)), unix.MSG_DONTWAIT, 0, 0) //nolint:gosec // for the kernel
 		return errno != unix.EAGAIN
 	})
 	if err != nil || errno != 0 {

@@ -6,7 +6,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"io"
 	"net"
+	"os"
 	"syscall"
 	"time"
 	"unsafe"
@@ -69,21 +71,56 @@ func LargestPacket(addr *net.UDPAddr) int {
 // Split opens a second socket on conn's port, which receives the packets that begin with first.
 // The two have separate kernel queues, so a flood on one neither delays nor overflows the other.
 func Split(conn *net.UDPConn, first byte) (*net.UDPConn, error) {
+	second, err := share(conn)
+	if err != nil {
+		return nil, err
+	}
+	if err := control(second, func(fd int) error { return steer(fd, first) }); err != nil {
+		return nil, errors.Join(err, second.Close())
+	}
+	return second, nil
+}
+
+// NewOutlet returns a writer with a socket of its own, on a port that has been Split, and so gives it no packets.
+// Go's poller wakes a thread whenever a packet has left a socket that it watches, and it does not watch this one.
+func NewOutlet(conn *net.UDPConn, setOptions func(*net.UDPConn)) (*Writer, io.Closer, error) {
+	watched, err := share(conn)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer watched.Close()
+	setOptions(watched)
+	var own *os.File
+	err = control(watched, func(fd int) (err error) {
+		if err = unix.SetNonblock(fd, false); err == nil { // or os would hand it to the poller
+			fd, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0) //nolint:gosec // a descriptor fits
+		}
+		if err == nil {
+			own = os.NewFile(uintptr(fd), "outlet") //nolint:gosec // likewise
+		}
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	raw, _ := own.SyscallConn() // fails only on a nil file
+	return &Writer{conn: &batchConn{raw: raw, unwatched: true}, offload: canSegment(watched)}, own, nil
+}
+
+// share opens another socket on conn's port.
+func share(conn *net.UDPConn) (*net.UDPConn, error) {
 	// Sharing is allowed only now, so that binding conn failed if another process had the port.
 	if err := setOption(conn, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1); err != nil {
 		return nil, err
 	}
-	share := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
 		return controlRaw(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
 	}}
-	listener, err := share.ListenPacket(context.Background(), "udp", conn.LocalAddr().String())
+	listener, err := config.ListenPacket(context.Background(), "udp", conn.LocalAddr().String())
 	if err != nil {
 		return nil, err
 	}
 	second, _ := listener.(*net.UDPConn)
-	if err := control(second, func(fd int) error { return steer(fd, first) }); err != nil {
-		return nil, errors.Join(err, second.Close())
-	}
 	growBuffers(second)
 	return second, nil
 }

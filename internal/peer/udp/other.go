@@ -4,6 +4,7 @@ package udp
 
 import (
 	"errors"
+	"io"
 	"net"
 
 	"golang.org/x/net/ipv4"
@@ -34,6 +35,11 @@ func LargestPacket(*net.UDPAddr) int { return 0 }
 
 // Split is not supported on this system.
 func Split(*net.UDPConn, byte) (*net.UDPConn, error) { return nil, errors.ErrUnsupported }
+
+// NewOutlet is not supported on this system.
+func NewOutlet(*net.UDPConn, func(*net.UDPConn)) (*Writer, io.Closer, error) {
+	return nil, nil, errors.ErrUnsupported
+}
 
 func canSegment(*net.UDPConn) bool               { return false }
 func appendSegmentSize(oob []byte, _ int) []byte { return oob }

@@ -84,3 +84,29 @@ func TestSplitSteersByTheFirstByte(t *testing.T) {
 	require.Equal(t, []string{"b1", "b2"}, receive(t, second, 2))
 	require.Equal(t, []string{"a1", "c1"}, receive(t, first, 2))
 }
+
+func TestAnOutletSendsFromItsPortAndTakesNoPacketsFromIt(t *testing.T) {
+	port, addr := listen(t)
+	bulk, err := Split(port, 'b')
+	if errors.Is(err, errors.ErrUnsupported) {
+		t.Skip(err)
+	}
+	require.NoError(t, err)
+	defer bulk.Close()
+	writer, outlet, err := NewOutlet(port, Prioritize)
+	require.NoError(t, err)
+
+	const peers = 20 // each has a hash of its own, by which the kernel would otherwise pick a socket
+	for range peers {
+		peer, to := listen(t)
+		require.Zero(t, writer.Write(Run{Data: []byte("out"), PacketSize: 3, Addr: to}))
+		_, from, err := peer.ReadFromUDP(make([]byte, 3))
+		require.NoError(t, err)
+		require.Equal(t, addr.Port, from.Port)
+		_, err = peer.WriteToUDP([]byte("in"), from)
+		require.NoError(t, err)
+	}
+	require.Len(t, receive(t, port, peers), peers)
+	require.NoError(t, outlet.Close())
+	require.Equal(t, 1, writer.Write(Run{Data: []byte("out"), PacketSize: 3, Addr: addr}))
+}

@@ -2,6 +2,7 @@ package replicated
 
 import (
 	"context"
+	"hash/maphash"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -43,6 +44,17 @@ func (g *Group) now() time.Duration {
 	defer g.mu.Unlock()
 	return g.lock()
 }
+
+// draw returns a random number below n, which is the same throughout one period.
+func (g *Group) draw(period time.Duration, n int) int {
+	type occasion struct {
+		group       *Group
+		period, nth time.Duration
+	}
+	return int(maphash.Comparable(drawSeed, occasion{g, period, g.now() / period}) % uint64(n)) //nolint:gosec // below n
+}
+
+var drawSeed = maphash.MakeSeed()
 
 func (g *Group) facts() standing.Facts {
 	g.lock()

@@ -50,15 +50,16 @@ func (t *Table) Run(ctx context.Context) {
 }
 
 // keepPulling pulls from one peer in each period, however many there are.
+// A relay's tables pick the same peer at the same moment, so that they share a packet and a wake-up.
 func (t *Table) keepPulling(ctx context.Context, period time.Duration, candidates func() []roster.RelayID) {
 	for ctx.Err() == nil {
 		if peers := candidates(); len(peers) > 0 && (!t.keepsNone(t.View()) || !t.isAtRest()) {
-			peer := peers[rand.IntN(len(peers))]
+			peer := peers[t.config.Group.draw(period, len(peers))]
 			if err := t.Pull(ctx, peer); err != nil {
 				t.config.Logger.Debug("cannot compare copies", "table", t.config.Name, "peer", peer, "error", err)
 			}
 		}
-		for i := 1; wait.For(ctx, period) && t.config.Bulky && t.isAtRest() && i < bulkyPeriods; i++ {
+		for i := 1; wait.For(ctx, period-t.config.Group.now()%period) && t.config.Bulky && t.isAtRest() && i < bulkyPeriods; i++ {
 			continue
 		}
 	}
