@@ -67,7 +67,7 @@ func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
 	asker, _ := g.host.Roster.Member(to.Peer)
 	state.Held, state.Progress = held, g.Visibility.Describe(asker.Voter)
 	if !asker.Voter {
-		state.TimeDoubt = g.clock.Doubt()
+		state.TimeDoubt, state.Links = g.clock.Doubt(), g.host.Peers.Links()
 	}
 	for _, step := range g.lacked(pull) {
 		state.Lacked = append(state.Lacked, step.ID)

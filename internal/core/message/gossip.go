@@ -87,6 +87,8 @@ type State struct {
 	Offers []Offer
 	// TimeDoubt is the sender's about Network, for a follower.
 	TimeDoubt TimeDoubt
+	// Links are hints for a follower: a row of round trips for each region.
+	Links []time.Duration
 }
 
 // TimeDoubt is how much earlier, and how much later, than a relay's network time it may be.

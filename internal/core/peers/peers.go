@@ -35,11 +35,13 @@ type View struct {
 	paths  []message.Path
 	links  []link
 	strain strain
+	// between has a row of round trips for each region.
+	between []time.Duration
 }
 
 // NewView returns a view in which nobody has been heard from.
 func NewView(r *roster.Roster, self roster.Member) *View {
-	v := &View{roster: r, self: self}
+	v := &View{roster: r, self: self, between: slices.Repeat([]time.Duration{unmeasured}, int(r.Regions())*int(r.Regions()))}
 	for range r.Regions() {
 		v.regions = append(v.regions, presence{at: freshness.Never})
 		v.links = append(v.links, newLink(unmeasured))
@@ -65,7 +67,9 @@ func (v *View) Heard(from roster.RelayID, state *message.State, now time.Duratio
 	switch at, linked := v.place(from); {
 	case !v.self.Voter && region == v.self.Region:
 		copy(v.paths[:len(v.regions)], state.Paths)
+		copy(v.between, state.Links)
 	case linked:
+		v.noteLinks(region, state.Paths)
 		v.links[at].measure(state, now)
 		v.paths[at] = v.links[at].path(now)
 		if region == v.self.Region {

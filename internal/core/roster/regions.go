@@ -16,3 +16,12 @@ func (s Regions) Has(region Region) bool { return s&(1<<region) != 0 }
 
 // Len returns the number of regions in the set.
 func (s Regions) Len() int { return bits.OnesCount16(uint16(s)) }
+
+// All yields the regions in order.
+func (s Regions) All(yield func(Region) bool) {
+	for region := Region(0); s>>region != 0; region++ {
+		if s.Has(region) && !yield(region) {
+			return
+		}
+	}
+}
