@@ -26,16 +26,19 @@ func (t *Table) ClosePaymentCap(ctx context.Context, slot auction.Slot, proposer
 
 // SetPaymentCap stores on a quorum the most that a slot's proposer counts of a promised payment, unless another cap came first.
 func (t *Table) SetPaymentCap(ctx context.Context, slot auction.Slot, proposer auction.PublicKey, limit eth.Gwei, arrived time.Time) error {
-	// Earlier caps, which are nearly all, go by this copy.
-	if _, sent := t.PaymentCap(slot, proposer); !sent && slot <= t.now()+1 {
+	name := closingName(proposer)
+	isLate := func() bool {
+		_, asked, closed := t.get(paymentCap, slot, name[:])
+		return closed && asked < millis(arrived.Add(-clockSlack))
+	}
+	// Earlier caps, which are nearly all, go by this copy unless it would refuse them.
+	if _, sent := t.PaymentCap(slot, proposer); !sent && (slot <= t.now()+1 || isLate()) {
 		if err := t.ConfirmSlots(ctx, []auction.Slot{slot}, 0); err != nil {
 			return err
 		}
-	}
-	name := closingName(proposer)
-	_, asked, closed := t.get(paymentCap, slot, name[:])
-	if _, sent := t.PaymentCap(slot, proposer); !sent && closed && asked < millis(arrived.Add(-clockSlack)) {
-		return auction.Refuse(auction.TooLate, "the bid for slot %d has been asked for already, so it takes no cap", slot)
+		if _, sent := t.PaymentCap(slot, proposer); !sent && isLate() {
+			return auction.Refuse(auction.TooLate, "the bid for slot %d has been asked for already, so it takes no cap", slot)
+		}
 	}
 	return t.offer(ctx, paymentCap, slot, newEntry(proposer, eth.Address{}, uint64(limit)))
 }

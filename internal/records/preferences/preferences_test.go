@@ -103,6 +103,20 @@ func TestARelayThatMissedTheRequestForABidRefusesALaterCap(t *testing.T) {
 	})
 }
 
+func TestARelayThatMissedTheFirstCapDoesNotCallASecondTooLate(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n, tables := openAll(t)
+		asked := time.Now()
+		require.NoError(t, tables[5].ClosePaymentCap(t.Context(), 5, validator, asked))
+		n.SetDown(true, 5)
+		require.NoError(t, tables[0].SetPaymentCap(t.Context(), 5, validator, 7, asked))
+		n.Settle(t)
+		n.SetDown(false, 5)
+		require.NoError(t, tables[5].SetPaymentCap(t.Context(), 5, validator, 9, asked.Add(time.Second)))
+		requireCap(t, tables, 7)
+	})
+}
+
 func requireCap(t *testing.T, tables []*Table, want eth.Gwei) {
 	for _, table := range tables {
 		require.NoError(t, table.ConfirmSlots(t.Context(), []auction.Slot{5}, 0))
