@@ -880,3 +880,9 @@ No row is lost so, since that voter adds its own before it deletes them. A new t
 ## Stairs (E27)
 
 E27's test is now a plain one, with one more refusal before the bid and one more size. `TestEveryFieldOfABidIsStored` leaves out `Stairs`, which only a cut has. The mutants "a ceiling spares a bid that is no higher" and "a ceiling that is given up ends nothing" follow their moved lines. These await a second reader.
+
+## Izar is no longer the unknown fork
+
+These await a second reader. Five tests used Izar as the fork that relays do not know. They now use one named `later`, or `izar_epoch` where they are about the key:
+`TestAnUnknownForkIsReportedAndThenMakesTheRelayUnready`, `TestACoopMakesRegistersAndChecksItsPostQuantumKey`, `TestForksAheadAreWarnedOf`, `TestAnUpgradedNodesScheduleTakesOverWithinASlot` and the scripts that `lab/chain` refuses.
+The first no longer expects the warning about the key, which the second still does. `TestBidBecomesAPublishableEnvelope` takes each fork's own key. The tests of votes and payloads changed only in how they call.

@@ -49,6 +49,9 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	if r.beacon, err = beacon.Connect(ctx, settings.BeaconNodes, r.log, r.checkStoredChain); err != nil {
 		return closeAll, err
 	}
+	if key := r.setup.PQKey; key != nil {
+		r.beacon.KnowAs(auction.PublicKey(key.Builder), key.Public)
+	}
 	r.beacon.TrustClients(settings.TrustedClients)
 	if settings.UnsafePublishing {
 		r.beacon.AllowUnsafePublishing()

@@ -44,12 +44,14 @@ func (a *API) readBidRequest(r *http.Request, flow eth.Flow) (request bidRequest
 		}
 		request.parentRoot = &root
 	}
-	_, err = a.backend.Network().ForkOn(request.key.Slot, flow)
-	return request, err
+	if _, err = a.backend.Network().ForkOn(request.key.Slot, flow); err != nil {
+		return request, err
+	}
+	return request, a.backend.Network().NeedsBLS(request.key.Slot, "a request to a builder")
 }
 
 func proposerIn(r *http.Request) (auction.PublicKey, error) {
-	proposer, err := eth.ParsePublicKey(r.PathValue("pubkey"))
+	proposer, err := eth.ParseValidatorKey(r.PathValue("pubkey"))
 	if err != nil {
 		return proposer, web.Invalid("pubkey", err)
 	}

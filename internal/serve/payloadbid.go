@@ -35,6 +35,9 @@ func (a *API) submitPreferences(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if err := a.needsBLS("builder preferences"); err != nil {
+		return err
+	}
 	var paymentCap eth.Gwei
 	auth, ok := a.authenticate(w, r, proposer, false, func(body []byte, isSSZ bool) (auth eth.RequestAuth, err error) {
 		if paymentCap, auth, err = eth.ParseBuilderPreferences(body, isSSZ); err != nil {
@@ -70,5 +73,11 @@ func (a *API) checkLookahead(slot auction.Slot) error {
 		return auction.Refuse(auction.WrongProposer, "slot %d has no proposer yet: they are chosen up to epoch %d", slot, next)
 	}
 	_, err := network.ForkOn(slot, eth.Envelopes)
-	return err
+	return cmp.Or(err, network.NeedsBLS(slot, "builder preferences"))
+}
+
+// needsBLS refuses a request that is signed with BLS once the chain is in Izar.
+func (a *API) needsBLS(what string) error {
+	network := a.backend.Network()
+	return network.NeedsBLS(network.SlotAt(a.backend.Now()), what)
 }

@@ -33,6 +33,9 @@ func (a *API) registerValidators(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (a *API) register(r *http.Request, body *web.Body) error {
+	if err := a.needsBLS("a registration"); err != nil {
+		return err
+	}
 	if err := body.Open(eth.MaxRegistrations*eth.RegistrationSize, maxRegistrationBytes); err != nil {
 		return err
 	}

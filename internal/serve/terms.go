@@ -80,7 +80,10 @@ func (a *API) setSignedTerms(w http.ResponseWriter, r *http.Request) error {
 	defer body.Release()
 	body.Client.Standing = web.Unlikely // a proposer in its slot has better things to ask
 	var signed eth.SignedTerms
-	err := body.Open(maxAuthBytes, maxAuthBytes)
+	err := a.needsBLS("terms")
+	if err == nil {
+		err = body.Open(maxAuthBytes, maxAuthBytes)
+	}
 	if err == nil {
 		err = a.mux.Decode(body, func(data []byte) (err error) {
 			signed, err = eth.ParseSignedTerms(data, body.IsSSZ)

@@ -11,6 +11,8 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/bellatrix"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/xmss"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/stake"
 )
@@ -36,8 +38,28 @@ type Deposit struct {
 	Epoch             uint64                     `json:"deposit_epoch,string"`
 }
 
+// KnowAs has a builder looked up by its post-quantum key in the states of Izar, which has dropped its other key.
+func (c *Client) KnowAs(builder auction.PublicKey, key xmss.PublicKey) {
+	c.pqKeys.Store(builder, eth.PQKey(key))
+}
+
+func (c *Client) builderKeyAt(slot auction.Slot, builder auction.PublicKey) (auction.PublicKey, error) {
+	if !c.network.InIzar(slot) {
+		return builder, nil
+	}
+	known, _ := c.pqKeys.Load(builder)
+	if key, ok := known.(auction.PublicKey); ok {
+		return key, nil
+	}
+	return builder, errors.New("from Izar on a builder is known by its post-quantum key, and no builder_pq_key_file has this one's")
+}
+
 // Builder looks a key up in the head state of a node that is in sync. It fails until the head is in Gloas.
 func (c *Client) Builder(ctx context.Context, key auction.PublicKey) (Builder, error) {
+	key, err := c.builderKeyAt(c.SlotNow(), key)
+	if err != nil {
+		return Builder{}, err
+	}
 	return firstAnswer(ctx, c, func(n *node, ctx context.Context) (Builder, error) {
 		if err := n.checkSynced(ctx); err != nil {
 			return Builder{}, err
@@ -52,7 +74,11 @@ func (c *Client) Builder(ctx context.Context, key auction.PublicKey) (Builder, e
 
 // BuilderAfter looks a key up in the state that follows a block.
 func (c *Client) BuilderAfter(ctx context.Context, block BidBlock, key auction.PublicKey) (Builder, error) {
-	return firstAnswer(ctx, c, func(n *node, ctx context.Context) (Builder, error) {
+	key, err := c.builderKeyAt(block.Slot, key)
+	if err != nil {
+		return Builder{}, err
+	}
+	found, err := firstAnswer(ctx, c, func(n *node, ctx context.Context) (Builder, error) {
 		builder, err := n.builderIn(ctx, block.state.String(), key)
 		if err == nil {
 			return builder, nil
@@ -64,11 +90,16 @@ func (c *Client) BuilderAfter(ctx context.Context, block BidBlock, key auction.P
 		}
 		return builder, nil
 	})
+	// Only this relay's file says that the key is the builder's, so its absence says nothing that another relay could go by.
+	if err == nil && found.Status == Unknown && c.network.InIzar(block.Slot) {
+		err = errors.New("the chain has no builder with the key in builder_pq_key_file")
+	}
+	return found, err
 }
 
 func (n *node) builderIn(ctx context.Context, state string, key auction.PublicKey) (Builder, error) {
 	var reply struct{ Data []Builder }
-	err := n.call(ctx, http.MethodPost, "/eth/v1/beacon/states/"+state+"/builders", strings.NewReader(fmt.Sprintf(`{"ids":[%q]}`, key)), &reply)
+	err := n.call(ctx, http.MethodPost, "/eth/v1/beacon/states/"+state+"/builders", strings.NewReader(fmt.Sprintf(`{"ids":[%q]}`, idOf(key))), &reply)
 	if len(reply.Data) != 1 {
 		return Builder{Status: Unknown}, err
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+
+	"github.com/ethereum/go-ethereum/common"
 )
 
 const (
@@ -105,7 +107,7 @@ func (n *node) hasJustShown(root auction.Hash) bool {
 func (n *node) isUnbeatable(ctx context.Context, block *eth.SignedBlock) bool {
 	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
 	defer cancel()
-	sure, _ := n.hasVotes(ctx, block.Slot, block.Root, unbeatable) // the caller tries again
+	sure, _ := n.hasVotes(ctx, ballot{voteData{block.Slot, common.Hash(block.Root)}, block.Fork >= eth.Izar}, unbeatable) // the caller tries again
 	return sure
 }
 

@@ -144,7 +144,7 @@ func TestANodeThatHasSeenARivalPublishesOnlyAnUnbeatableBlocksEnvelope(t *testin
 			})
 			n := (&wire{handler: mux}).node()
 			for attester := range c.votes {
-				n.heard.add(vote{Attester: attester, Data: voteData{block.Slot, common.Hash(block.Root)}}, block.Slot)
+				n.heard.add(vote{Attester: attester, Data: voteData{block.Slot, common.Hash(block.Root)}}, block.Slot, false)
 			}
 			client := &Client{feeds: []*feed{newFeed(n)}}
 			verdict, _ := client.PublishEnvelope(t.Context(), block, []byte("envelope"), lookTimeout/2, !c.unvoted)

@@ -106,7 +106,7 @@ func (f *feed) apply(network *eth.Network, topic string, data []byte) error {
 		if start := network.SlotStart(a.Slot).Unix(); a.Timestamp != uint64(start) { //nolint:gosec // after genesis
 			return fmt.Errorf("%w: slot %d starts at %d, not %d", errWrongTimestamp, a.Slot, start, a.Timestamp)
 		}
-		a.Proposer = f.keyOf(a.ProposerIndex)
+		a.Proposer = f.keyOf(network, a.Slot, a.ProposerIndex)
 		f.Announce(feeds.Announcement{Opening: a.Opening(), Root: a.ParentRoot, Number: a.ParentNumber})
 	}
 	return nil
@@ -134,10 +134,10 @@ func (f *feed) checkFork(network *eth.Network, slot auction.Slot, label string) 
 	return nil
 }
 
-// keyOf returns zero if the validator's key is not known.
-func (f *feed) keyOf(index uint64) auction.PublicKey {
+// keyOf returns zero if the validator's key is not known for a slot. Izar changes them all.
+func (f *feed) keyOf(network *eth.Network, slot auction.Slot, index uint64) auction.PublicKey {
 	for _, duty := range slices.Concat(f.duties, f.lookedUp) {
-		if duty.Index == index {
+		if duty.Index == index && network.IsKeyOf(slot, duty.Proposer) {
 			return duty.Proposer
 		}
 	}

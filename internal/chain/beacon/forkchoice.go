@@ -21,10 +21,11 @@ const (
 
 // forkChoiceNode is a block with its payload, or without.
 type forkChoiceNode struct {
-	Root     phase0.Root `json:"block_root"`
-	Status   string      `json:"payload_status"`
-	Validity string      `json:"validity"`
-	Weight   uint64      `json:"weight,string"`
+	Slot     auction.Slot `json:"slot,string"`
+	Root     phase0.Root  `json:"block_root"`
+	Status   string       `json:"payload_status"`
+	Validity string       `json:"validity"`
+	Weight   uint64       `json:"weight,string"`
 	committeeVotes
 	// Extra has a form of each client's own.
 	Extra json.RawMessage `json:"extra_data"`

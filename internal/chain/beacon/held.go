@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -41,7 +39,7 @@ func (c *Client) Look(slot auction.Slot, known []auction.Hash, support bool, fou
 			// A node announces votes only for a block that it holds, so no request need stand between them and the envelope.
 			n.sizeEarly(slot)
 			for _, root := range known {
-				if support && !n.tookEnvelope(root) && n.heard.exceeds(voteData{slot, common.Hash(root)}, majority) {
+				if support && !n.tookEnvelope(root) && n.heard.exceeds(ballotOn(c.network, slot, root), majority) {
 					n.shown.Store(&root)
 					go found(Held{Root: root, Supported: true})
 				}
@@ -91,7 +89,7 @@ func (n *node) look(network *eth.Network, slot auction.Slot, known []auction.Has
 	case !slices.Contains(known, held.Root):
 		held.Block, err = n.signedBlock(ctx, network, held.Root)
 	case support && !held.Enveloped:
-		held.Supported, err = n.hasVotes(ctx, slot, held.Root, majority)
+		held.Supported, err = n.hasVotes(ctx, ballotOn(network, slot, held.Root), majority)
 	}
 	return held, err
 }

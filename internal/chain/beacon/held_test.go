@@ -59,7 +59,7 @@ func votedNode(block ethtest.BeaconBlock, pooled bool, delay func(*http.Request)
 		mux.ServeHTTP(w, r)
 	})}).node()
 	n.client.Store(new("lighthouse/v1"))
-	n.heard.add(vote{Data: voteData{8, common.Hash(block.Root())}}, 8)
+	n.heard.add(vote{Data: voteData{8, common.Hash(block.Root())}}, 8, false)
 	return n
 }
 

@@ -210,9 +210,9 @@ func (n *node) duties(ctx context.Context, network *eth.Network, epoch uint64) (
 	var reply struct {
 		DependentRoot phase0.Root `json:"dependent_root"`
 		Data          []struct {
-			Slot  auction.Slot     `json:"slot,string"`
-			Index uint64           `json:"validator_index,string"`
-			Key   phase0.BLSPubKey `json:"pubkey"`
+			Slot  auction.Slot `json:"slot,string"`
+			Index uint64       `json:"validator_index,string"`
+			Key   anyKey       `json:"pubkey"`
 		}
 	}
 	ask := func(version int) error {

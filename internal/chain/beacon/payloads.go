@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/izar"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/feeds"
 )
@@ -19,13 +21,17 @@ const (
 
 // keepsPayload reports whether the node must build on a block's payload. The spec's should_build_on_full asks only that
 // the committee has not voted against it. Its vote in favour leaves no room for a client's own policy, or for later votes.
-func (t forkChoice) keepsPayload(root auction.Hash) bool {
+func (t forkChoice) keepsPayload(network *eth.Network, root auction.Hash) bool {
 	full := t.find(root, "full")
 	votes := full.committeeVotes
 	if votes == (committeeVotes{}) && json.Unmarshal(t.find(root, "pending").Extra, &votes) != nil { // where Prysm has them
 		return false
 	}
-	return full.Validity == "valid" && min(votes.Timely, votes.Available) > payloadCommittee/2 && full.Weight >= t.find(root, "empty").Weight
+	members := uint64(payloadCommittee)
+	if network.InIzar(full.Slot) {
+		members = izar.PayloadCommittee
+	}
+	return full.Validity == "valid" && min(votes.Timely, votes.Available) > members/2 && full.Weight >= t.find(root, "empty").Weight
 }
 
 // confirmPayloads asks about the payloads that the node may have left out unheard, until their slots have ended.
@@ -48,7 +54,7 @@ func (f *follower) confirmPayloads(ctx context.Context) (retryIn time.Duration) 
 		f.logger.Debug("a beacon node does not show its fork choice", "node", f.feed.node.name, "error", err)
 	}
 	for _, q := range open {
-		if err == nil && tree.keepsPayload(q.Root) {
+		if err == nil && tree.keepsPayload(f.network, q.Root) {
 			f.update(func() { f.feed.Confirm(q) })
 		} else {
 			retryIn = max(f.network.SlotDuration/24, forkChoiceRest*time.Since(asked))

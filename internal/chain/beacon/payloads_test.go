@@ -20,7 +20,7 @@ func TestOnlyAnExecutedPayloadWithItsCommitteesVotesIsKept(t *testing.T) {
 	keeps := func(text string) bool {
 		tree, err := readForkChoice(strings.NewReader(text), []auction.Hash{root})
 		require.NoError(t, err)
-		return tree.keepsPayload(root)
+		return tree.keepsPayload(fulu, root)
 	}
 	require.True(t, keeps(kept))
 	for name, edit := range map[string][2]string{
@@ -48,7 +48,7 @@ func TestAForkChoiceIsReadInPrysmsFormToo(t *testing.T) {
 	} {
 		tree, err := readForkChoice(strings.NewReader(text), []auction.Hash{root})
 		require.NoError(t, err)
-		require.Equal(t, want, tree.keepsPayload(root), text)
+		require.Equal(t, want, tree.keepsPayload(fulu, root), text)
 	}
 }
 
@@ -64,7 +64,7 @@ func TestAForkChoiceOfAnyLengthIsReadIfItsPartsAreSmall(t *testing.T) {
 	require.Greater(t, len(whole), maxReplySize)
 	tree, err := readForkChoice(strings.NewReader(whole), []auction.Hash{root})
 	require.NoError(t, err)
-	require.True(t, tree.keepsPayload(root))
+	require.True(t, tree.keepsPayload(fulu, root))
 	require.Len(t, tree, 1)
 
 	for name, text := range map[string]string{

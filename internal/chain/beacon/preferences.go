@@ -115,6 +115,9 @@ func (c *Client) listenToPreferences(ctx context.Context, f *feed, to Preferred)
 			take(e.Data)
 		}
 		var problem error
+		if !c.network.HasPreferences(c.SlotNow()+auction.Slot(c.network.SlotsPerEpoch)) && c.network.InGloas(c.SlotNow()) {
+			latest = time.Now() // none are due for the next epoch
+		}
 		if time.Since(latest) > patience {
 			problem = errNoPreferences
 		}
@@ -155,7 +158,7 @@ func (c *Client) onPreferences(ctx context.Context, f *feed, signed []byte, to P
 	}
 	var proposer auction.PublicKey
 	if err := c.insist(ctx, preferences.Slot, func() (err error) {
-		proposer, err = c.validatorKey(ctx, f, preferences.ProposerIndex)
+		proposer, err = c.validatorKey(ctx, f, preferences.Slot, preferences.ProposerIndex)
 		return err
 	}); err != nil {
 		return err
@@ -178,14 +181,20 @@ func (c *Client) insist(ctx context.Context, slot auction.Slot, try func() error
 }
 
 // validatorKey looks in a node's duties, and then asks any node.
-func (c *Client) validatorKey(ctx context.Context, f *feed, index uint64) (auction.PublicKey, error) {
+func (c *Client) validatorKey(ctx context.Context, f *feed, slot auction.Slot, index uint64) (auction.PublicKey, error) {
 	c.mu.Lock()
-	key := f.keyOf(index)
+	key := f.keyOf(c.network, slot, index)
 	c.mu.Unlock()
 	if key != (auction.PublicKey{}) {
 		return key, nil
 	}
-	return firstAnswer(ctx, c, func(n *node, ctx context.Context) (auction.PublicKey, error) { return n.validatorKey(ctx, index) })
+	return firstAnswer(ctx, c, func(n *node, ctx context.Context) (auction.PublicKey, error) {
+		key, err := n.validatorKey(ctx, index)
+		if err == nil && !c.network.IsKeyOf(slot, key) {
+			err = errors.New("the node's head is on the other side of Izar")
+		}
+		return key, err
+	})
 }
 
 // DependentRoot names the branch of the chain that a slot's duty is on. It is zero if the duties are not known.

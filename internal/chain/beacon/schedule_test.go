@@ -65,7 +65,7 @@ func TestAnUpgradedNodesScheduleTakesOverWithinASlot(t *testing.T) {
 		viewAt(plan.Slot(1).Start)
 		require.Equal(t, 21, network.MaxBlobs(32))
 
-		override(values{"IZAR_FORK_EPOCH": "2", "BLOB_SCHEDULE": []values{{"EPOCH": 0, "MAX_BLOBS_PER_BLOCK": 21}, {"EPOCH": 1, "MAX_BLOBS_PER_BLOCK": 48}}})
+		override(values{"LATER_FORK_EPOCH": "2", "BLOB_SCHEDULE": []values{{"EPOCH": 0, "MAX_BLOBS_PER_BLOCK": 21}, {"EPOCH": 1, "MAX_BLOBS_PER_BLOCK": 48}}})
 		viewAt(plan.Slot(2).Start)
 		require.Equal(t, []int{21, 48}, []int{network.MaxBlobs(31), network.MaxBlobs(32)})
 		_, err := network.ForkAt(64)

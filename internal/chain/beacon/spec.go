@@ -210,8 +210,7 @@ func (c *chainConfig) unknownFork(known map[eth.Fork]eth.Activation) (epoch uint
 		if prefix, isFork := strings.CutSuffix(key, epochSuffix); isFork {
 			fork, err := c.forkNamed(prefix)
 			// An epoch with no version of its own may be a client's name for some feature.
-			certain := strings.EqualFold(prefix, eth.Izar) || fork.Version != version{} && isNew(fork)
-			if err == nil && certain && uint64(fork.Epoch) < epoch {
+			if err == nil && fork.Version != (version{}) && isNew(fork) && uint64(fork.Epoch) < epoch {
 				epoch, name = uint64(fork.Epoch), fmt.Sprintf("%.32s", strings.ToLower(prefix))
 			}
 		}

@@ -11,8 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/attestantio/go-eth2-client/spec/phase0"
-
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -23,10 +22,30 @@ const (
 )
 
 type validator struct {
+	Index     number
 	Status    string
 	Validator struct {
-		Key phase0.BLSPubKey `json:"pubkey"`
+		Key     anyKey `json:"pubkey"`
+		Stake   number `json:"effective_balance"`
+		Slashed bool
 	}
+}
+
+// anyKey is a BLS key, or from Izar on a post-quantum one.
+type anyKey auction.PublicKey
+
+func (k *anyKey) UnmarshalText(text []byte) error {
+	key, err := eth.ParseValidatorKey(string(text))
+	*k = anyKey(key)
+	return err
+}
+
+// idOf writes a key as a node takes it.
+func idOf(key auction.PublicKey) string {
+	if pq, ok := eth.AsPQ(key); ok {
+		return pq.String()
+	}
+	return key.String()
 }
 
 // Validators reports, for each key, whether it is an active or pending validator's.
@@ -73,7 +92,7 @@ func (n *node) activeOrPendingInTime(ctx context.Context, keys []auction.PublicK
 func (n *node) activeOrPending(ctx context.Context, keys []auction.PublicKey) (map[auction.PublicKey]bool, error) {
 	ids := make([]string, len(keys))
 	for i, key := range keys {
-		ids[i] = key.String()
+		ids[i] = idOf(key)
 	}
 	slices.Sort(ids) // the API allows no repeats
 	request, err := json.Marshal(map[string][]string{"ids": slices.Compact(ids)})

@@ -2,11 +2,13 @@ package beacon
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"math/bits"
 	"net/http"
 	"sync"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -28,17 +31,6 @@ const (
 	// maxVotes is several times as many as two mainnet slots have.
 	maxVotes = 1 << 18
 )
-
-// share is a percentage of a committee.
-type share int
-
-const (
-	majority share = 50
-	// A rival block has the other votes, and the next proposer can add 40% to them. So a block needs over 70%, and the rest allows for the sample.
-	unbeatable share = 80
-)
-
-func (s share) isExceeded(votes, members int) bool { return 100*votes > int(s)*members }
 
 type voteData struct {
 	Slot auction.Slot `json:"slot,string"`
@@ -55,35 +47,49 @@ type vote struct {
 type committeeID struct {
 	slot  auction.Slot
 	index uint64
+	// weighted is set from Izar on.
+	weighted bool
 }
 
-// tally has the votes that a node has announced in the latest two slots, and the sizes that it has given for their committees.
+// ballot is a block, and how its votes count.
+type ballot struct {
+	voteData
+	weighted bool
+}
+
+func ballotOn(network *eth.Network, slot auction.Slot, root auction.Hash) ballot {
+	return ballot{voteData{slot, common.Hash(root)}, network.InIzar(slot)}
+}
+
+func (b ballot) committee(index uint64) committeeID { return committeeID{b.Slot, index, b.weighted} }
+
+// tally has the votes that a node has announced in the latest two slots, and the committees that it has given.
 type tally struct {
-	mu    sync.Mutex
-	slot  auction.Slot
-	votes map[vote]bool
-	sizes map[committeeID]int
-	// unsized is the committee of the present slot's first vote, until its size is asked for.
+	mu         sync.Mutex
+	slot       auction.Slot
+	votes      map[vote]bool
+	committees map[committeeID]*committee
+	// unsized is the committee of the present slot's first vote, until it is asked for.
 	unsized *committeeID
 	begun   auction.Slot
 }
 
-func (t *tally) add(v vote, present auction.Slot) {
+func (t *tally) add(v vote, present auction.Slot, weighted bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.votes == nil {
-		t.votes, t.sizes = map[vote]bool{}, map[committeeID]int{}
+		t.votes = map[vote]bool{}
 	}
 	if t.slot != present {
 		t.slot = present
-		clear(t.sizes)
+		clear(t.committees)
 		maps.DeleteFunc(t.votes, func(old vote, _ bool) bool { return old.Data.Slot+1 < present || old.Data.Slot > present })
 	}
 	if len(t.votes) < maxVotes {
 		t.votes[v] = true
 	}
 	if v.Data.Slot == present && t.begun != present {
-		t.begun, t.unsized = present, &committeeID{present, v.Committee}
+		t.begun, t.unsized = present, &committeeID{present, v.Committee, weighted}
 	}
 }
 
@@ -96,39 +102,42 @@ func (t *tally) takeUnsized(slot auction.Slot) (id *committeeID) {
 	return id
 }
 
-// exceeds reports whether a block has over a share of the votes of a committee whose size is known.
-func (t *tally) exceeds(block voteData, over share) bool {
-	for committee, votes := range t.byCommittee(block) {
-		if members := t.size(committeeID{block.Slot, committee}); members > 0 && over.isExceeded(votes, members) {
+// exceeds reports whether a block has over a share of a committee that is known.
+func (t *tally) exceeds(block ballot, over share) bool {
+	for index, voters := range t.byCommittee(block.voteData) {
+		if c := t.known(block.committee(index)); c != nil && c.gives(over, voters) {
 			return true
 		}
 	}
 	return false
 }
 
-func (t *tally) byCommittee(block voteData) map[uint64]int {
+func (t *tally) byCommittee(block voteData) map[uint64][]uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	counts := map[uint64]int{}
+	voters := map[uint64][]uint64{}
 	for v := range t.votes {
 		if v.Data == block {
-			counts[v.Committee]++
+			voters[v.Committee] = append(voters[v.Committee], v.Attester)
 		}
 	}
-	return counts
+	return voters
 }
 
-func (t *tally) size(id committeeID) int {
+func (t *tally) known(id committeeID) *committee {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.sizes[id]
+	return t.committees[id]
 }
 
-// noteSize takes a committee from which a vote has been added.
-func (t *tally) noteSize(id committeeID, members int) {
+func (t *tally) note(id committeeID, c *committee) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.sizes[id] = members
+	if t.committees == nil {
+		t.committees = map[committeeID]*committee{}
+	}
+	maps.DeleteFunc(t.committees, func(old committeeID, _ *committee) bool { return old.slot+1 < id.slot })
+	t.committees[id] = c
 }
 
 // FollowVotes listens to each node's votes from Gloas on, until ctx ends.
@@ -154,14 +163,14 @@ func (c *Client) listenToVotes(ctx context.Context, n *node) error {
 	return readEvents(stream, func(_ string, data []byte) error {
 		silence.Reset(2 * c.network.SlotDuration)
 		if v := (vote{}); json.Unmarshal(data, &v) == nil {
-			n.heard.add(v, c.network.SlotAt(time.Now()))
+			n.heard.add(v, c.network.SlotAt(time.Now()), c.network.InIzar(v.Data.Slot))
 		}
 		return nil
 	})
 }
 
 // hasVotes asks the pool once the events fall short, or the node is slow to size their committee.
-func (n *node) hasVotes(ctx context.Context, slot auction.Slot, root auction.Hash, over share) (bool, error) {
+func (n *node) hasVotes(ctx context.Context, block ballot, over share) (bool, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -169,8 +178,8 @@ func (n *node) hasVotes(ctx context.Context, slot auction.Slot, root auction.Has
 		err  error
 	}
 	answers := make(chan answer, 2)
-	ask := func(source func(context.Context, voteData, share) (bool, error)) bool {
-		most, err := source(ctx, voteData{slot, common.Hash(root)}, over)
+	ask := func(source func(context.Context, ballot, share) (bool, error)) bool {
+		most, err := source(ctx, block, over)
 		answers <- answer{most, err}
 		return most
 	}
@@ -192,42 +201,33 @@ func (n *node) hasVotes(ctx context.Context, slot auction.Slot, root auction.Has
 	return false, failures
 }
 
-func (n *node) heardMost(ctx context.Context, block voteData, over share) (bool, error) {
+func (n *node) heardMost(ctx context.Context, block ballot, over share) (bool, error) {
 	var fullest uint64
-	counts := n.heard.byCommittee(block)
-	for committee, count := range counts {
-		if count > counts[fullest] {
-			fullest = committee
+	heard := n.heard.byCommittee(block.voteData)
+	for index, voters := range heard {
+		if len(voters) > len(heard[fullest]) {
+			fullest = index
 		}
 	}
-	if len(counts) == 0 {
+	if len(heard) == 0 {
 		return false, nil
 	}
-	if id := (committeeID{block.Slot, fullest}); n.heard.size(id) == 0 && !n.heard.exceeds(block, over) {
-		if err := n.sizeCommittee(ctx, id); err != nil {
+	if id := block.committee(fullest); n.heard.known(id) == nil && !n.heard.exceeds(block, over) {
+		if _, err := n.readCommittee(ctx, id); err != nil {
 			return false, err
 		}
 	}
 	return n.heard.exceeds(block, over), nil
 }
 
-// sizeEarly asks for a committee's size once its votes begin, and does not wait.
+// sizeEarly asks for a committee once its votes begin, and does not wait.
 func (n *node) sizeEarly(slot auction.Slot) {
 	if id := n.heard.takeUnsized(slot); id != nil {
-		go n.sizeCommittee(context.Background(), *id) //nolint:errcheck // heardMost asks again
+		go n.readCommittee(context.Background(), *id) //nolint:errcheck // heardMost asks again
 	}
 }
 
-func (n *node) sizeCommittee(ctx context.Context, id committeeID) error {
-	var committees []struct{ Validators []string }
-	err := n.get(ctx, fmt.Sprintf("/eth/v1/beacon/states/head/committees?slot=%d&index=%d", id.slot, id.index), &committees)
-	if err == nil && len(committees) == 1 {
-		n.heard.noteSize(id, len(committees[0].Validators))
-	}
-	return err
-}
-
-func (n *node) pooledMost(ctx context.Context, block voteData, over share) (bool, error) {
+func (n *node) pooledMost(ctx context.Context, block ballot, over share) (bool, error) {
 	var pool struct {
 		Data []struct {
 			Committees string        `json:"committee_bits"`
@@ -245,16 +245,44 @@ func (n *node) pooledMost(ctx context.Context, block voteData, over share) (bool
 	}
 	committees := map[string]bitfield.Bitlist{}
 	for _, aggregate := range pool.Data {
-		if aggregate.Data != block {
+		if aggregate.Data != block.voteData {
 			continue
 		}
 		voters := bitfield.Bitlist(aggregate.Voters)
 		if all, err := voters.Or(committees[aggregate.Committees]); err == nil {
 			voters = all
 		}
-		if committees[aggregate.Committees] = voters; over.isExceeded(int(voters.Count()), int(voters.Len())) {
-			return true, nil
+		committees[aggregate.Committees] = voters
+	}
+	for named, voters := range committees {
+		if most, err := n.haveShare(ctx, block, named, voters, over); most || err != nil {
+			return most, err
 		}
 	}
 	return false, nil
+}
+
+// haveShare weighs the voters of an attestation. From Izar on it passes over one of several committees, which only a block has.
+func (n *node) haveShare(ctx context.Context, block ballot, committeeBits string, voters bitfield.Bitlist, over share) (_ bool, err error) {
+	if !block.weighted {
+		return headCount(int(voters.Len())).gives(over, make([]uint64, voters.Count())), nil //nolint:gosec // the reply is bounded
+	}
+	named, _ := hexutil.Decode(committeeBits)
+	if len(named) != 8 || bits.OnesCount64(binary.LittleEndian.Uint64(named)) != 1 {
+		return false, nil
+	}
+	id := block.committee(uint64(bits.TrailingZeros64(binary.LittleEndian.Uint64(named)))) //nolint:gosec // below 64
+	c := n.heard.known(id)
+	if c == nil {
+		if c, err = n.readCommittee(ctx, id); err != nil {
+			return false, err
+		}
+	}
+	var who []uint64
+	for at, member := range c.members {
+		if voters.BitAt(uint64(at)) { //nolint:gosec // an index
+			who = append(who, member)
+		}
+	}
+	return voters.Len() == uint64(len(c.members)) && c.gives(over, who), nil
 }

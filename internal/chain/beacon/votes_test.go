@@ -8,8 +8,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/stretchr/testify/require"
-
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 func TestABlockHasTheVotesOfMostOfOneCommittee(t *testing.T) {
@@ -43,9 +41,9 @@ func TestABlockHasTheVotesOfMostOfOneCommittee(t *testing.T) {
 		})
 		n := (&wire{handler: mux}).node()
 		for _, v := range c.heard {
-			n.heard.add(v, ours.Slot)
+			n.heard.add(v, ours.Slot, false)
 		}
-		got, err := n.hasVotes(t.Context(), ours.Slot, auction.Hash(ours.Root), majority)
+		got, err := n.hasVotes(t.Context(), ballot{voteData: ours}, majority)
 		require.NoError(t, err, name)
 		require.Equal(t, c.want, got, name)
 	}

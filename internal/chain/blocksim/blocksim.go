@@ -49,16 +49,16 @@ type Simulator struct {
 	urls      []string
 	standings []standing
 	upgrades  []atomic.Pointer[upgraded]
-	// wantsSeven is set for a node that last took all of Heze's lists where it refused five.
-	wantsSeven []atomic.Bool
-	http       *http.Client
-	logger     *slog.Logger
+	// forms has the fork whose lists of requests each node last took, after it refused another's.
+	forms  []atomic.Uint32
+	http   *http.Client
+	logger *slog.Logger
 }
 
 // New returns a simulator that uses the first node that works.
 func New(logger *slog.Logger, urls ...string) *Simulator {
 	return &Simulator{
-		urls: urls, logger: logger, wantsSeven: make([]atomic.Bool, len(urls)),
+		urls: urls, logger: logger, forms: make([]atomic.Uint32, len(urls)),
 		http: outbound.NewClient(idleConnections), standings: make([]standing, len(urls)), upgrades: make([]atomic.Pointer[upgraded], len(urls)),
 	}
 }

@@ -22,8 +22,9 @@ type body struct {
 	// A node must know these to judge the block in it.
 	fork    eth.Fork
 	upgrade Upgrade
-	// fiveLists is the same block without Heze's lists of requests, if it has them and they are empty.
-	fiveLists *body
+	// form is the fork whose lists of requests it has. earlier is the same block in each older form that can hold it.
+	form    eth.Fork
+	earlier []body
 }
 
 func textBody(text string) body {
@@ -42,13 +43,13 @@ func encodeRequest(block Block) (body, error) {
 	opening := fmt.Sprintf(`{"jsonrpc":"2.0","id":1,"method":%q,"params":[{"registered_gas_limit":"%d","parent_beacon_block_root":"%s",`,
 		block.Fork.ValidationMethod(), block.RegisteredGasLimit, block.ParentRoot)
 	wrap := func(text *eth.JSONText) body {
-		return body{fork: block.Fork, upgrade: block.Upgrade, size: len(opening) + text.Len() + len(closing), open: func() io.Reader {
+		return body{fork: block.Fork, form: text.Form(), upgrade: block.Upgrade, size: len(opening) + text.Len() + len(closing), open: func() io.Reader {
 			return io.MultiReader(strings.NewReader(opening), text.Clone(), strings.NewReader(closing))
 		}}
 	}
 	request := wrap(submission)
-	if shorter := submission.WithoutRegistrations(); shorter != nil {
-		request.fiveLists = new(wrap(shorter))
+	for _, shorter := range submission.EarlierForms() {
+		request.earlier = append(request.earlier, wrap(shorter))
 	}
 	return request, nil
 }

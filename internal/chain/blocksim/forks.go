@@ -36,6 +36,9 @@ type Upgrade struct {
 func UpgradeFor(network *eth.Network, slot auction.Slot) Upgrade {
 	schedule, epoch := network.Current(), network.Epoch(slot)
 	fork := schedule.ForkIn(epoch)
+	for fork.ConsensusOnly() {
+		fork--
+	}
 	var start uint64
 	for _, change := range schedule.Changes() {
 		if change <= epoch {

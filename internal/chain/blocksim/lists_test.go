@@ -79,3 +79,25 @@ func TestAVerdictOnABlockWithRegistrationsStands(t *testing.T) {
 	require.ErrorAs(t, simulatorOf(t, objecting(invalidParams, "mismatched block requests hash")).Validate(t.Context(), hezeBlock(1, 1)), &refusal)
 	require.Equal(t, auction.SimulationFailed, refusal.Code)
 }
+
+func TestAnIzarBlockIsSentInAFormThatItsNodeTakes(t *testing.T) {
+	network := ethtest.Network(eth.Gloas, time.Now().Add(-time.Hour), 12*time.Second)
+	ethtest.Schedule(network, eth.Heze, 1)
+	ethtest.Schedule(network, eth.Izar, 2)
+	upgrade := UpgradeFor(network, 64)
+	require.Equal(t, UpgradeFor(network, 63), upgrade, "execution nodes have no fork at Izar")
+	for _, known := range []int{5, 7, 9} {
+		s := simulatorOf(t, chain.Simulator{Lists: known, Network: func() *eth.Network { return network }})
+		for _, newest := range []eth.Fork{eth.Izar, eth.Gloas, eth.Heze, eth.Izar} {
+			bid := ethtest.NewBid(network, ethtest.Attributes(network, 64, auction.Hash{1}, 0), ethtest.Builder(0), auction.Wei(1))
+			bid.Requests = ethtest.Requests(newest)
+			sent := bid.Submit(ethtest.NewBody(eth.Izar, 1, 2000, 0))
+			err := s.Validate(t.Context(), Block{Fork: sent.Fork, Payload: sent.Payload, RegisteredGasLimit: 1, Upgrade: upgrade})
+			if newest.RequestLists() <= known {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, "send a block without them")
+			}
+		}
+	}
+}

@@ -31,7 +31,7 @@ func ParseBlindedBlock(network *Network, body []byte, isSSZ bool) (*SignedBlock,
 		ParentHash:    auction.Hash(header.ParentHash),
 		BlockHash:     auction.Hash(header.BlockHash),
 		Seal:          rootOf(newOffer(header, block.Body.BlobKZGCommitments, block.Body.ExecutionRequests)),
-		signature:     Signature(signed.Signature),
+		signature:     signed.Signature[:],
 		blinded:       signed,
 		ssz:           encoded,
 

@@ -2,7 +2,6 @@ package eth
 
 import (
 	apielectra "github.com/attestantio/go-eth2-client/api/v1/electra"
-	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -47,12 +46,12 @@ type SignedBlock struct {
 	// Seal equals Bid.Seal if the block has all that the bid offered.
 	Seal auction.Hash
 
-	signature         Signature
+	signature         []byte
 	ssz               []byte
 	attesterSlashings int
 	// One of these is set.
 	blinded *apielectra.SignedBlindedBeaconBlock
-	bid     *gloas.SignedExecutionPayloadBid
+	bid     *signedBid
 	// header goes with bid.
 	header *phase0.BeaconBlockHeader
 }
@@ -76,7 +75,7 @@ func (b *SignedBlock) Fits(a *Attributes) error {
 
 // Verify checks that proposer signed the block.
 func (b *SignedBlock) Verify(network *Network, proposer auction.PublicKey) error {
-	if !Verify(proposer, b.Root, network.ProposerDomain(b.Slot), b.signature) {
+	if !verifyIn(b.Fork, proposer, b.Root, network.ProposerDomain(b.Slot), b.signature) {
 		return auction.Refuse(auction.BadSignature, "invalid proposer signature")
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/heze"
+	"github.com/tollgate-relay/tollgate/internal/chain/izar"
 )
 
 // containers is the half of the fork table that needs Ethereum's libraries. Package submission has the other.
@@ -18,6 +19,7 @@ var containers = [Newest + 1]struct {
 	Fulu:    {requests: electraRequests},
 	Gloas:   {requests: gloasRequests, block: decodeGloasBlock},
 	Heze:    {requests: hezeRequests, block: decodeHezeBlock},
+	Izar:    {requests: izarRequests, block: decodeIzarBlock},
 }
 
 // requestsType is a fork's own container of execution requests, and of what holds them.
@@ -28,9 +30,10 @@ type requestsType interface {
 }
 
 var (
-	electraRequests = requestsOf[electra.ExecutionRequests]{heze.FromElectra, (*Requests).Electra}
-	gloasRequests   = requestsOf[gloas.ExecutionRequests]{heze.FromGloas, (*Requests).Gloas}
-	hezeRequests    = requestsOf[Requests]{unchanged, unchanged}
+	electraRequests = requestsOf[electra.ExecutionRequests]{izar.FromElectra, (*Requests).Electra}
+	gloasRequests   = requestsOf[gloas.ExecutionRequests]{izar.FromGloas, (*Requests).Gloas}
+	hezeRequests    = requestsOf[heze.ExecutionRequests]{izar.FromHeze, (*Requests).Heze}
+	izarRequests    = requestsOf[Requests]{unchanged, unchanged}
 )
 
 func unchanged(r *Requests) *Requests { return r }
@@ -65,11 +68,29 @@ type envelopeOf[R any] struct {
 type beaconBlock struct {
 	header    phase0.BeaconBlockHeader
 	body      any
-	bid       *gloas.SignedExecutionPayloadBid
-	signature phase0.BLSSignature
+	bid       *signedBid
+	signature []byte
 	ssz       []byte
 
 	attesterSlashings int
+}
+
+// signedBid is any fork's.
+type signedBid struct {
+	Message   *gloas.ExecutionPayloadBid
+	Signature []byte
+}
+
+func fromBLS(bid *gloas.SignedExecutionPayloadBid) *signedBid {
+	return &signedBid{bid.Message, bid.Signature[:]}
+}
+
+// in returns the bid in a fork's container.
+func (b signedBid) in(fork Fork) any {
+	if fork >= Izar {
+		return &izar.SignedPayloadBid{Message: b.Message, Signature: izar.Signature(b.Signature)}
+	}
+	return &gloas.SignedExecutionPayloadBid{Message: b.Message, Signature: phase0.BLSSignature(b.Signature)}
 }
 
 func decodeGloasBlock(body []byte, isSSZ bool) (*beaconBlock, error) {
@@ -79,7 +100,7 @@ func decodeGloasBlock(body []byte, isSSZ bool) (*beaconBlock, error) {
 	}
 	m := signed.Message
 	header := phase0.BeaconBlockHeader{Slot: m.Slot, ProposerIndex: m.ProposerIndex, ParentRoot: m.ParentRoot, StateRoot: m.StateRoot}
-	return &beaconBlock{header, m.Body, m.Body.SignedExecutionPayloadBid, signed.Signature, encoded, len(m.Body.AttesterSlashings)}, nil
+	return &beaconBlock{header, m.Body, fromBLS(m.Body.SignedExecutionPayloadBid), signed.Signature[:], encoded, len(m.Body.AttesterSlashings)}, nil
 }
 
 func decodeHezeBlock(body []byte, isSSZ bool) (*beaconBlock, error) {
@@ -89,5 +110,15 @@ func decodeHezeBlock(body []byte, isSSZ bool) (*beaconBlock, error) {
 	}
 	m := signed.Message
 	header := phase0.BeaconBlockHeader{Slot: m.Slot, ProposerIndex: m.ProposerIndex, ParentRoot: m.ParentRoot, StateRoot: m.StateRoot}
-	return &beaconBlock{header, m.Body, m.Body.SignedExecutionPayloadBid, signed.Signature, encoded, len(m.Body.AttesterSlashings)}, nil
+	return &beaconBlock{header, m.Body, fromBLS(m.Body.SignedExecutionPayloadBid), signed.Signature[:], encoded, len(m.Body.AttesterSlashings)}, nil
+}
+
+func decodeIzarBlock(body []byte, isSSZ bool) (*beaconBlock, error) {
+	signed, encoded, err := decode[izar.SignedBeaconBlock](signedBeaconBlock, body, isSSZ)
+	if err != nil {
+		return nil, err
+	}
+	m, bid := signed.Message, signed.Message.Body.SignedExecutionPayloadBid
+	header := phase0.BeaconBlockHeader{Slot: m.Slot, ProposerIndex: m.ProposerIndex, ParentRoot: m.ParentRoot, StateRoot: m.StateRoot}
+	return &beaconBlock{header, m.Body, &signedBid{bid.Message, bid.Signature[:]}, signed.Signature[:], encoded, len(m.Body.AttesterSlashings)}, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/bls"
+	"github.com/tollgate-relay/tollgate/internal/chain/izar"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -19,8 +20,8 @@ import (
 
 const (
 	signedBeaconBlock = "signed beacon block"
-	// messageAt is where a signed block or envelope has its message in SSZ: after that offset and the signature.
-	messageAt = 4 + bls.SignatureSize
+	// A signed block or envelope begins in SSZ with the offset of its message, which follows the signature.
+	offsetSize = 4
 	// payloadAt is where an envelope has its payload: after two offsets, the builder's index and two roots.
 	payloadAt = 2*4 + 8 + 2*len(auction.Hash{})
 )
@@ -55,7 +56,7 @@ func ParseBeaconBlock(network *Network, body []byte, isSSZ bool) (*SignedBlock, 
 		BlockHash:     auction.Hash(bid.BlockHash),
 		Root:          rootOf(&header),
 		Seal:          sealOf(*bid),
-		signature:     Signature(block.signature),
+		signature:     block.signature,
 		bid:           block.bid,
 		header:        &header,
 		ssz:           block.ssz,
@@ -64,13 +65,15 @@ func ParseBeaconBlock(network *Network, body []byte, isSSZ bool) (*SignedBlock, 
 	}, nil
 }
 
-// BlockSlot reads only the slot of a signed block, which is in the same place in every fork.
+// BlockSlot reads only the slot of a signed block, which follows the signature in every fork.
 func BlockSlot(body []byte, isSSZ bool) (auction.Slot, error) {
 	if isSSZ {
-		if len(body) < messageAt+8 || binary.LittleEndian.Uint32(body) != messageAt {
-			return 0, errNotCanonical
+		for _, messageAt := range [...]int{offsetSize + bls.SignatureSize, offsetSize + izar.SignatureSize} {
+			if len(body) >= messageAt+8 && int(binary.LittleEndian.Uint32(body)) == messageAt {
+				return auction.Slot(binary.LittleEndian.Uint64(body[messageAt:])), nil
+			}
 		}
-		return auction.Slot(binary.LittleEndian.Uint64(body[messageAt:])), nil
+		return 0, errNotCanonical
 	}
 	var signed struct {
 		Message struct {
@@ -96,7 +99,7 @@ var ErrSelfBuilt = fmt.Errorf("%w, since the proposer built the block itself", E
 // VerifyBid checks that builder signed the bid in a Gloas block. A block's builder may have
 // bid it through others as well, and then the payload is theirs to reveal.
 func (b *SignedBlock) VerifyBid(network *Network, builder auction.PublicKey) error {
-	if Verify(builder, rootOf(b.bid.Message), network.BeaconBuilderDomain(b.Slot), Signature(b.bid.Signature)) {
+	if verifyIn(b.Fork, builder, rootOf(b.bid.Message), network.BeaconBuilderDomain(b.Slot), b.bid.Signature) {
 		return nil
 	} else if b.bid.Message.BuilderIndex == gloas.BuilderIndexSelfBuild {
 		return ErrSelfBuilt
@@ -106,8 +109,8 @@ func (b *SignedBlock) VerifyBid(network *Network, builder auction.PublicKey) err
 
 // SignEnvelope wraps the payload that a Gloas block commits to, and returns the SSZ that a
 // beacon node takes for publishing, blobs included. The caller has compared the seals.
-func SignEnvelope(network *Network, key *SecretKey, block *SignedBlock, p payload.Payload) ([]byte, error) {
-	b, err := submission.Sort(block.Fork, p)
+func (b OnChainBuilder) SignEnvelope(network *Network, block *SignedBlock, p payload.Payload) ([]byte, error) {
+	body, err := submission.Sort(block.Fork, p)
 	if err != nil {
 		return nil, err
 	}
@@ -116,24 +119,27 @@ func SignEnvelope(network *Network, key *SecretKey, block *SignedBlock, p payloa
 		BlockRoot: phase0.Root(block.Root), ParentRoot: phase0.Root(block.ParentRoot),
 	}
 	// Copying a large block takes longer than hashing it, so the library decodes only the frame, and encodes nothing.
-	bare := submission.Body{Frame: b.Frame}
-	envelope.Requests, err = readRequests(block.Fork, func(into any) error { return unmarshalCanonical(b.Frame.Requests, into) })
+	bare := submission.Body{Frame: body.Frame}
+	envelope.Requests, err = readRequests(block.Fork, func(into any) error { return unmarshalCanonical(body.Frame.Requests, into) })
 	if err := cmp.Or(err, envelope.Payload.UnmarshalSSZ(bare.Execution().Bytes())); err != nil {
 		return nil, submission.Malformed("execution payload", err)
 	}
 	if hash := auction.Hash(envelope.Payload.BlockHash); hash != block.BlockHash {
 		return nil, auction.Refuse(auction.BlockMismatch, "the signed block is for block hash %s, not %s", block.BlockHash, hash)
 	}
-	for _, transaction := range b.Transactions {
+	for _, transaction := range body.Transactions {
 		envelope.Payload.Transactions = append(envelope.Payload.Transactions, transaction.Data)
 	}
-	envelope.Payload.BlockAccessList = b.AccessList.Bytes()
-	signature := key.Sign(rootOf(containers[block.Fork].requests.envelope(envelope)), network.BeaconBuilderDomain(block.Slot))
-	execution, offset := b.Execution(), func(at int) []byte { return binary.LittleEndian.AppendUint32(nil, uint32(at)) }
+	envelope.Payload.BlockAccessList = body.AccessList.Bytes()
+	signature, err := b.sign(network, block.Fork, block.Slot, rootOf(containers[block.Fork].requests.envelope(envelope)), true)
+	if err != nil {
+		return nil, err
+	}
+	execution, offset := body.Execution(), func(at int) []byte { return binary.LittleEndian.AppendUint32(nil, uint32(at)) }
 	signed := slices.Concat(submission.Rope{
-		offset(messageAt), signature[:], offset(payloadAt), offset(payloadAt + execution.Size()),
+		offset(offsetSize + len(signature)), signature, offset(payloadAt), offset(payloadAt + execution.Size()),
 		binary.LittleEndian.AppendUint64(nil, uint64(envelope.BuilderIndex)), block.Root[:], block.ParentRoot[:],
-	}, execution, submission.Rope{b.Frame.Requests})
-	_, proofs, blobs := submission.BlobColumns(b.Blobs)
+	}, execution, submission.Rope{body.Frame.Requests})
+	_, proofs, blobs := submission.BlobColumns(body.Blobs)
 	return submission.Container(signed, proofs, blobs).Bytes(), nil
 }

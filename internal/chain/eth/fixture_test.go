@@ -34,11 +34,13 @@ func newFixture(fork eth.Fork, transactionBytes, blobs int) *fixture {
 	if fork >= eth.Gloas {
 		bid.AccessListBytes = 3000
 	}
+	registration := ethtest.Registration(network, proposerIndex, genesis)
+	registration.Validator = attributes.Proposer
 	return &fixture{
 		fork:         fork,
 		network:      network,
 		attributes:   attributes,
-		registration: ethtest.Registration(network, proposerIndex, genesis),
+		registration: registration,
 		validator:    eth.NewValidator(network),
 		bid:          bid,
 		body:         ethtest.NewBody(fork, 1, transactionBytes, blobs),

@@ -15,7 +15,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
-var coop = ethtest.OnChainBuilder()
+var coop = ethtest.OnChainBuilderIn(eth.Newest)
 
 // offer validates s and returns the bid that a proposer would be served.
 func (f *fixture) offer(tb testing.TB, s ethtest.Submission, paymentCap eth.Gwei, isSSZ bool) (*auction.Bid, ethtest.PayloadBid) {
@@ -45,20 +45,20 @@ func bidBecomesAnEnvelope(t *testing.T, fork eth.Fork) {
 		require.Equal(t, s.Trace.Value, offered.Value())
 
 		signed := offered.SignBlock(f.network, f.attributes)
-		require.NoError(t, signed.Check(f.network, f.attributes, coop.Key.Public()))
+		require.NoError(t, signed.Check(f.network, f.attributes, coop.KeyIn(fork)))
 		block, err := eth.ParseBeaconBlock(f.network, map[bool][]byte{true: signed.SSZ(), false: signed.JSON()}[isSSZ], isSSZ)
 		require.NoError(t, err)
 		require.NoError(t, block.Fits(f.attributes))
 		require.NoError(t, block.Verify(f.network, f.attributes.Proposer))
-		require.NoError(t, block.VerifyBid(f.network, coop.Key.Public()))
-		requireRefusal(t, block.VerifyBid(f.network, ethtest.Relay().Public()), auction.UnknownBid, "not signed")
+		require.NoError(t, block.VerifyBid(f.network, coop.KeyIn(fork)))
+		requireRefusal(t, block.VerifyBid(f.network, ethtest.KeyIn(fork, ethtest.Relay())), auction.UnknownBid, "not signed")
 		require.Equal(t, bid.Seal, block.Seal)
 
-		contents, err := eth.SignEnvelope(f.network, coop.Key, block, s.Payload)
+		contents, err := coop.SignEnvelope(f.network, block, s.Payload)
 		require.NoError(t, err)
 		envelope, err := ethtest.ParseEnvelope(fork, contents)
 		require.NoError(t, err)
-		require.NoError(t, envelope.Check(f.network, signed, f.attributes, coop.Key.Public()))
+		require.NoError(t, envelope.Check(f.network, signed, f.attributes, coop.KeyIn(fork)))
 	}
 }
 
@@ -188,7 +188,7 @@ func BenchmarkAccessList(b *testing.B) {
 		require.NoError(b, err)
 		b.Run(fmt.Sprint("envelope/", size), func(b *testing.B) {
 			for b.Loop() {
-				_, err = eth.SignEnvelope(f.network, coop.Key, block, s.Payload)
+				_, err = coop.SignEnvelope(f.network, block, s.Payload)
 			}
 		})
 		require.NoError(b, err)

@@ -120,7 +120,7 @@ func BlobNames(bid *auction.Bid) (names []auction.Hash) {
 
 // RequestBytes returns the execution requests, which end a header. From Gloas on it has none.
 func RequestBytes(bid *auction.Bid) []byte {
-	const offsetAt, offsetSize = 8, 4 // in a BuilderBid
+	const offsetAt = 8 // in a BuilderBid
 	_, offer, _ := cutHeader(bid.Header)
 	if len(offer) < offsetAt+offsetSize || Fork(bid.Header[0]) >= Gloas {
 		return nil

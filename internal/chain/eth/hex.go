@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"strings"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/xmss"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -11,6 +12,14 @@ import (
 func ParsePublicKey(text string) (key auction.PublicKey, err error) {
 	err = parseHex(key[:], text, "public key")
 	return key, err
+}
+
+// ParseValidatorKey also reads the 40 bytes of a post-quantum key, and pads them as PQKey does.
+func ParseValidatorKey(text string) (auction.PublicKey, error) {
+	if key := (xmss.PublicKey{}); parseHex(key[:], text, "") == nil {
+		return PQKey(key), nil
+	}
+	return ParsePublicKey(text)
 }
 
 // ParseHash reads 0x and 32 bytes of hex.

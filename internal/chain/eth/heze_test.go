@@ -84,6 +84,8 @@ func FuzzGloasBlock(f *testing.F) { fuzzBlock(f, eth.Gloas) }
 
 func FuzzHezeBlock(f *testing.F) { fuzzBlock(f, eth.Heze) }
 
+func FuzzIzarBlock(f *testing.F) { fuzzBlock(f, eth.Izar) }
+
 func fuzzBlock(f *testing.F, fork eth.Fork) {
 	f.Helper()
 	x := newFixture(fork, 2000, 0)

@@ -26,6 +26,9 @@ type submissionJSON struct {
 	Bundle    *bundleJSON          `json:"blobs_bundle"`
 	Requests  jsontext.Value       `json:"execution_requests,omitzero"`
 	Signature *phase0.BLSSignature `json:"signature,omitzero"`
+
+	// requests is set in an outline.
+	requests *Requests
 }
 
 type executionJSON struct {

@@ -21,6 +21,9 @@ type JSONText struct {
 	// next is what is left of the span that is being read. The rest never change.
 	next span
 	rest []span
+
+	fork     Fork
+	requests *Requests
 }
 
 // span is text as it stands, and then bytes to be written as hex digits.
@@ -51,7 +54,9 @@ func submissionText(fork Fork, p payload.Payload, edit func(*messageJSON)) (*JSO
 	if err != nil {
 		return nil, err
 	}
-	return fillOutline(text, b), nil
+	filled := fillOutline(text, b)
+	filled.fork, filled.requests = fork, outline.requests
+	return filled, nil
 }
 
 // JoinJSON is SubmissionJSON written out.
@@ -94,6 +99,7 @@ func newOutline(fork Fork, b *submission.Body) (*submissionJSON, error) {
 		Execution: execution,
 		Bundle:    new(bundleJSON),
 		Requests:  requests,
+		requests:  frame.Requests,
 		Signature: new(phase0.BLSSignature(frame.Trace.Signature)),
 	}, nil
 }
@@ -142,19 +148,27 @@ func fillOutline(outline []byte, b *submission.Body) *JSONText {
 	return &JSONText{rest: append(spans, span{text: outline})}
 }
 
-// noRegistrations ends the requests of a Heze block that has none.
-var noRegistrations = []byte(`,"validator_pq_registrations":[],"builder_pq_registrations":[]`)
-
-// WithoutRegistrations returns an unread Heze submission with only Gloas's lists of requests, or nil if
-// that would be another block. An empty list is no part of a block's hash.
-func (t *JSONText) WithoutRegistrations() *JSONText {
-	last := len(t.rest) - 1 // the requests follow the long lists
-	before, after, found := bytes.Cut(t.rest[last].text, noRegistrations)
-	if !found {
+// EarlierForms returns the same unread submission with the lists of requests of each earlier fork that can hold them
+// all, from Gloas on and oldest first. An empty list is no part of a block's hash.
+func (t *JSONText) EarlierForms() (forms []*JSONText) {
+	if t.fork <= Gloas {
 		return nil
 	}
-	return &JSONText{next: t.next, rest: slices.Concat(t.rest[:last], []span{{text: before}, {text: after}})}
+	last, flat := len(t.rest)-1, FlatRequests(t.requests) // the requests follow the long lists
+	own, _ := json.Marshal(containers[t.fork].requests.wrap(t.requests))
+	before, after, found := bytes.Cut(t.rest[last].text, own)
+	for fork := Gloas; found && fork < t.fork; fork++ {
+		if !slices.ContainsFunc(flat[fork.RequestLists():], func(list []byte) bool { return len(list) > 1 }) {
+			lists, _ := json.Marshal(containers[fork].requests.wrap(t.requests))
+			rest := slices.Concat(t.rest[:last], []span{{text: before}, {text: lists}, {text: after}})
+			forms = append(forms, &JSONText{next: t.next, rest: rest, fork: fork, requests: t.requests})
+		}
+	}
+	return forms
 }
+
+// Form returns the fork whose lists of requests the text has.
+func (t *JSONText) Form() Fork { return t.fork }
 
 // Len returns the number of bytes that are still to be read.
 func (t *JSONText) Len() int {

@@ -86,7 +86,9 @@ type PaymentTerms struct {
 
 // OnChainBuilder is the co-op's entry in the beacon state's list of builders.
 type OnChainBuilder struct {
-	Key   *SecretKey
+	Key *SecretKey
+	// PQ signs in its place from Izar on.
+	PQ    PQSigner
 	Index uint64
 }
 
@@ -104,7 +106,10 @@ func (b OnChainBuilder) SignBid(network *Network, bid *auction.Bid, paymentCap G
 			return nil, errBrokenSeal
 		}
 		offer.BuilderIndex = gloas.BuilderIndex(b.Index)
-		signature := b.Key.Sign(rootOf(offer), network.BeaconBuilderDomain(h.trace.Slot))
-		return &gloas.SignedExecutionPayloadBid{Message: offer, Signature: phase0.BLSSignature(signature)}, nil
+		signature, err := b.sign(network, h.Fork, h.trace.Slot, rootOf(offer), false)
+		if err != nil {
+			return nil, err
+		}
+		return signedBid{offer, signature}.in(h.Fork), nil
 	})
 }

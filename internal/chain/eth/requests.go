@@ -3,12 +3,12 @@ package eth
 import (
 	"errors"
 
-	"github.com/tollgate-relay/tollgate/internal/chain/heze"
+	"github.com/tollgate-relay/tollgate/internal/chain/izar"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 // Requests holds the execution requests of any fork. The lists that a fork lacks are empty.
-type Requests = heze.ExecutionRequests
+type Requests = izar.ExecutionRequests
 
 // From Gloas on a list's limit is no part of its SSZ type.
 const (
@@ -29,7 +29,8 @@ func readRequests(fork Fork, read func(into any) error) (*Requests, error) {
 	r, err := containers[fork].requests.read(read)
 	if len(r.Withdrawals) > maxWithdrawalRequests || len(r.Consolidations) > maxConsolidationRequests ||
 		len(r.BuilderDeposits) > maxBuilderDepositRequests || len(r.BuilderExits) > maxBuilderExitRequests ||
-		len(r.ValidatorKeys) > maxKeyRequests || len(r.BuilderKeys) > maxKeyRequests {
+		len(r.ValidatorKeys) > maxKeyRequests || len(r.BuilderKeys) > maxKeyRequests ||
+		len(r.PQValidatorDeposits) > izar.MaxDeposits || len(r.PQBuilderDeposits) > izar.MaxDeposits {
 		err = errTooManyRequests
 	}
 	return r, err
@@ -43,7 +44,7 @@ func (f *Frame) requests() any { return containers[f.Fork].requests.wrap(f.Reque
 func FlatRequests(r *Requests) [][]byte {
 	return [][]byte{
 		flatten(0, r.Deposits), flatten(1, r.Withdrawals), flatten(2, r.Consolidations), flatten(3, r.BuilderDeposits), flatten(4, r.BuilderExits),
-		flatten(5, r.ValidatorKeys), flatten(6, r.BuilderKeys),
+		flatten(5, r.ValidatorKeys), flatten(6, r.BuilderKeys), flatten(7, r.PQValidatorDeposits), flatten(8, r.PQBuilderDeposits),
 	}
 }
 

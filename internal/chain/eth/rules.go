@@ -44,7 +44,8 @@ func (r Rules) From(name string) uint64 {
 }
 
 // MayBreakRules is false of nearly every block, whatever the rules are.
-func (b *SignedBlock) MayBreakRules() bool { return b.attesterSlashings > 0 }
+// EIP-8560 ends at Izar, and the draft of Izar keeps it. A node that is in Izar knows which won, so there its verdict decides.
+func (b *SignedBlock) MayBreakRules() bool { return b.attesterSlashings > 0 && b.Fork < Izar }
 
 // CheckRules refuses a block that the chain rejects, though an outdated node would take it.
 func (b *SignedBlock) CheckRules(network *Network, rules Rules) error {

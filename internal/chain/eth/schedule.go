@@ -5,9 +5,6 @@ import "slices"
 // Never is the epoch of a fork that is not scheduled.
 const Never = ^uint64(0)
 
-// Izar names the fork that replaces BLS signatures. This version does not serve it.
-const Izar = "izar"
-
 // Activation is a fork's place on one chain.
 type Activation struct {
 	Epoch   uint64
@@ -52,10 +49,12 @@ func (s *Schedule) ForkIn(epoch uint64) Fork {
 	return 0
 }
 
-// Changes returns the epochs at which the rules for blocks change, in order: those of forks, and of new blob limits.
+// Changes returns the epochs at which the rules for execution blocks change, in order: those of forks, and of new blob limits.
 func (s *Schedule) Changes() (epochs []uint64) {
-	for _, at := range s.Forks {
-		epochs = append(epochs, at.Epoch)
+	for fork, at := range s.Forks {
+		if !fork.ConsensusOnly() {
+			epochs = append(epochs, at.Epoch)
+		}
 	}
 	for _, limit := range s.BlobSchedule {
 		epochs = append(epochs, max(limit.Epoch, s.Start(Fulu)))

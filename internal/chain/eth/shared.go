@@ -23,6 +23,7 @@ const (
 	Fulu            = submission.Fulu
 	Gloas           = submission.Gloas
 	Heze            = submission.Heze
+	Izar            = submission.Izar
 	Newest          = submission.Newest
 	SignedTraceSize = submission.SignedTraceSize
 	PrefixSize      = submission.PrefixSize

@@ -74,27 +74,3 @@ func (r *BuilderKeyRequest) UnmarshalJSON(text []byte) error {
 	}
 	return err
 }
-
-// FromElectra puts that fork's requests in Heze's container.
-func FromElectra(r *electra.ExecutionRequests) *ExecutionRequests {
-	return &ExecutionRequests{Deposits: r.Deposits, Withdrawals: r.Withdrawals, Consolidations: r.Consolidations}
-}
-
-// FromGloas puts that fork's requests in Heze's container.
-func FromGloas(r *gloas.ExecutionRequests) *ExecutionRequests {
-	return &ExecutionRequests{
-		Deposits: r.Deposits, Withdrawals: r.Withdrawals, Consolidations: r.Consolidations, BuilderDeposits: r.BuilderDeposits, BuilderExits: r.BuilderExits,
-	}
-}
-
-// Electra returns the lists that Electra and Fulu have.
-func (r *ExecutionRequests) Electra() *electra.ExecutionRequests {
-	return &electra.ExecutionRequests{Deposits: r.Deposits, Withdrawals: r.Withdrawals, Consolidations: r.Consolidations}
-}
-
-// Gloas returns the lists that Gloas has.
-func (r *ExecutionRequests) Gloas() *gloas.ExecutionRequests {
-	return &gloas.ExecutionRequests{
-		Deposits: r.Deposits, Withdrawals: r.Withdrawals, Consolidations: r.Consolidations, BuilderDeposits: r.BuilderDeposits, BuilderExits: r.BuilderExits,
-	}
-}

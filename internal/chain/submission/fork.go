@@ -8,7 +8,7 @@ import (
 
 // gloasLayoutWanted is for builders, since relays and libraries do not agree on a Gloas submission.
 const gloasLayoutWanted = "send helix's SignedBidSubmissionGloas, or SignedBidSubmissionV6 from alloy 2.5.0 or reth 2.7.0 on: " +
-	"block_access_list and slot_number inside the payload, five lists of requests (seven in Heze), and no other field"
+	"block_access_list and slot_number inside the payload, five lists of requests (seven in Heze, nine in Izar), and no other field"
 
 // WrongLayout is Malformed for a submission that may be in another fork's form, or another relay's.
 func (f Fork) WrongLayout(what string, cause error) error {

@@ -18,6 +18,7 @@ const (
 	Fulu    Fork = 6
 	Gloas   Fork = 7
 	Heze    Fork = 8
+	Izar    Fork = 9
 )
 
 // rules are what differs between forks. docs/dev/forks.md says how to add one.
@@ -29,6 +30,8 @@ type rules struct {
 	requestLists  int
 	// validation is the version of the simulator's method.
 	validation int
+	// consensusOnly is set if execution nodes have no fork at its time.
+	consensusOnly bool
 }
 
 var forks = [...]rules{
@@ -36,6 +39,7 @@ var forks = [...]rules{
 	Fulu:    {name: "fulu", proofsPerBlob: 128, execution: executionLayout, requestLists: 3, validation: 5},
 	Gloas:   {name: "gloas", proofsPerBlob: 128, execution: gloasLayout, requestLists: 5, validation: 6},
 	Heze:    {name: "heze", proofsPerBlob: 128, execution: gloasLayout, requestLists: 7, validation: 6},
+	Izar:    {name: "izar", proofsPerBlob: 128, execution: gloasLayout, requestLists: 9, validation: 6, consensusOnly: true},
 }
 
 // Newest is the last fork that this version serves.
@@ -68,6 +72,9 @@ func (f Fork) RequestLists() int { return f.rules().requestLists }
 func (f Fork) ValidationMethod() string {
 	return fmt.Sprint("flashbots_validateBuilderSubmissionV", f.rules().validation)
 }
+
+// ConsensusOnly reports whether the fork leaves execution nodes as they were.
+func (f Fork) ConsensusOnly() bool { return f.rules().consensusOnly }
 
 func (f Fork) executionLayout() layout { return f.rules().execution }
 

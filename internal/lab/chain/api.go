@@ -104,7 +104,8 @@ func (s *Server) getSpec(w http.ResponseWriter, _ *http.Request) {
 		"SECONDS_PER_SLOT":            text(n.SlotDuration.Seconds()),
 		"SLOTS_PER_EPOCH":             text(n.SlotsPerEpoch),
 		"GENESIS_FORK_VERSION":        versionText(n.GenesisVersion),
-		"IZAR_FORK_EPOCH":             text(cmp.Or(forks.UnsupportedEpoch, s.plan.script.UnknownForkEpoch, eth.Never)),
+		"LATER_FORK_EPOCH":            text(cmp.Or(forks.UnsupportedEpoch, s.plan.script.UnknownForkEpoch, eth.Never)),
+		"LATER_FORK_VERSION":          "0xf0000038",
 		"MAX_BLOBS_PER_BLOCK_ELECTRA": text(n.MaxBlobsElectra),
 		"BLOB_SCHEDULE":               blobSchedule,
 		"DOMAIN_BEACON_PROPOSER":      "0x00000000",
@@ -119,7 +120,7 @@ func (s *Server) getSpec(w http.ResponseWriter, _ *http.Request) {
 	}
 	if s.plan.script.Mainnet && !s.plan.script.HasGloas() { // as a node that has never heard of later forks
 		maps.DeleteFunc(spec, func(key string, _ any) bool {
-			return strings.HasPrefix(key, "GLOAS") || strings.HasPrefix(key, "HEZE") || strings.HasPrefix(key, "IZAR")
+			return strings.HasPrefix(key, "GLOAS") || strings.HasPrefix(key, "HEZE") || strings.HasPrefix(key, "IZAR") || strings.HasPrefix(key, "LATER")
 		})
 	}
 	writeData(w, spec)
@@ -226,10 +227,11 @@ func (s *Server) getDuties(w http.ResponseWriter, r *http.Request) {
 	}
 	var duties []object
 	for i, index := range s.proposers(epoch, now) {
+		slot := auction.Slot(epoch*network.SlotsPerEpoch + uint64(i))
 		duties = append(duties, object{
-			"slot":            text(epoch*network.SlotsPerEpoch + uint64(i)),
+			"slot":            text(slot),
 			"validator_index": text(index),
-			"pubkey":          text(s.plan.validators().keys[index]),
+			"pubkey":          keyText(s.plan.validatorKeyAt(min(slot, now.slot()), int(index))),
 		})
 	}
 	writeJSON(w, http.StatusOK, object{"data": duties, "dependent_root": text(s.dependentRoot(epoch, now)), "execution_optimistic": false})
@@ -244,6 +246,8 @@ func (s *Server) proposers(epoch uint64, now step) []uint64 {
 			proposers[i] = s.plan.Slot(slot).Final().Attributes.ProposerIndex
 		case slot == now.slot():
 			proposers[i] = now.opens.Attributes.ProposerIndex
+		case s.plan.isRedrawn(slot, now.slot()):
+			proposers[i] = (s.plan.usualProposer(slot) + 1) % uint64(s.plan.script.Validators)
 		default:
 			proposers[i] = s.plan.usualProposer(slot)
 		}

@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/attestantio/go-eth2-client/spec/gloas"
-
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -54,6 +52,7 @@ func (s *Server) publishBid(w http.ResponseWriter, r *http.Request) {
 	offer := history.Offer{
 		From: s.options.Region, At: history.Now(), Key: history.Key{Slot: uint64(a.Slot), Parent: history.Hash(a.ParentHash)}, Gossip: gossip,
 		Served: history.Rank{Value: history.Value(bid.Value()), BlockHash: history.Hash(bid.BlockHash())},
+		Leaf:   s.plan.leafOf(bid.PQSignature, a.Slot, func() (auction.Hash, error) { return bid.Message.HashTreeRoot() }),
 	}
 	if st := s.standingAfter(parent.block); st != nil {
 		gossip.Limit = int((st.balance - min(st.balance, st.pending)) / 1e9)
@@ -69,12 +68,14 @@ func (s *Server) publishBid(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) readBid(w http.ResponseWriter, r *http.Request) (ethtest.PayloadBid, *Parent, error) {
-	bid := ethtest.PayloadBid{SignedExecutionPayloadBid: new(gloas.SignedExecutionPayloadBid)}
+	var bid ethtest.PayloadBid
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, 64<<10))
-	if err == nil && r.Header.Get("Content-Type") == sszType {
-		err = bid.UnmarshalSSZ(body)
-	} else if err == nil {
-		err = json.Unmarshal(body, bid.SignedExecutionPayloadBid)
+	isSSZ := r.Header.Get("Content-Type") == sszType
+	if err == nil && !isSSZ {
+		body, err = json.Marshal(object{"version": r.Header.Get("Eth-Consensus-Version"), "data": json.RawMessage(body)})
+	}
+	if err == nil {
+		bid, err = ethtest.ParsePayloadBid(body, isSSZ)
 	}
 	if err != nil {
 		return bid, nil, err
@@ -103,7 +104,7 @@ func (s *Server) flawIn(bid ethtest.PayloadBid, parent *Parent) error {
 	case bid.Message.GasLimit != s.plan.gasLimit:
 		return errors.New("the bid's gas limit is not the one that its proposer prefers")
 	}
-	return cmp.Or(bid.Check(s.plan.network, parent.Attributes, s.plan.BuilderKey()), s.checkCover(bid, parent.block))
+	return cmp.Or(bid.Check(s.plan.network, parent.Attributes, s.plan.builderKeyAt(parent.Attributes.Slot)), s.checkCover(bid, parent.block))
 }
 
 // passOn gossips a sound bid, or says why peers would ignore it.

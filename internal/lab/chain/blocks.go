@@ -100,7 +100,7 @@ func (p *Plan) newParent(slot auction.Slot, parent *block, proposer uint64) *Par
 		ParentRoot:    parent.root,
 		ParentNumber:  parent.number,
 		ProposerIndex: proposer,
-		Proposer:      ethtest.Validator(int(proposer)).Public(),
+		Proposer:      ethtest.KeyIn(p.forkAt(slot), ethtest.Validator(int(proposer))),
 		Timestamp:     uint64(p.network.SlotStart(slot).Unix()),
 		PrevRandao:    p.digest("randao", parent.root),
 	}

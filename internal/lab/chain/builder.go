@@ -91,7 +91,7 @@ func (s *Server) standingAfter(tip *block) *standing {
 // checkCover is the spec's is_active_builder and can_builder_cover_bid.
 func (s *Server) checkCover(bid ethtest.PayloadBid, parent *block) error {
 	st := s.standingAfter(parent)
-	if st == nil || !st.active || stake.Reserve+st.pending+eth.Gwei(bid.Message.Value) > st.balance {
+	if st == nil || !st.active || s.plan.exitedAt(auction.Slot(bid.Message.Slot)) || stake.Reserve+st.pending+eth.Gwei(bid.Message.Value) > st.balance {
 		return fmt.Errorf("the builder is not active, or cannot cover a bid of %d gwei", bid.Message.Value)
 	}
 	return nil
@@ -101,12 +101,13 @@ func (s *Server) checkCover(bid ethtest.PayloadBid, parent *block) error {
 func (s *Server) postBuilders(w http.ResponseWriter, r *http.Request) {
 	var request struct{ IDs []string }
 	b := s.blockWithState(r.PathValue("state"))
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestSize)).Decode(&request); err != nil || b == nil || !s.plan.network.InGloas(b.slot) {
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestSize)).Decode(&request); err != nil || b == nil || !s.plan.network.InGloas(b.slot) ||
+		slices.ContainsFunc(request.IDs, func(id string) bool { return s.plan.misfitsState(b.slot, id) }) {
 		writeError(w, http.StatusBadRequest, "the request is malformed, or the state is unknown or from before Gloas")
 		return
 	}
-	rows, key := []object{}, text(s.plan.BuilderKey())
-	if st := s.standingAfter(b); st != nil && (len(request.IDs) == 0 || slices.Contains(request.IDs, key)) {
+	rows, key := []object{}, keyText(s.plan.builderKeyAt(b.slot))
+	if st := s.standingAfter(b); st != nil && !s.plan.exitedAt(b.slot) && (len(request.IDs) == 0 || slices.Contains(request.IDs, key)) {
 		rows = append(rows, object{
 			"index": text(ethtest.OnChainBuilder().Index), "status": map[bool]string{true: "active", false: "pending"}[st.active],
 			"builder": object{
@@ -149,6 +150,10 @@ func (s *Server) postDeposit(w http.ResponseWriter, r *http.Request) {
 	}
 	if err != nil {
 		writeError(w, http.StatusBadRequest, err.Error())
+		return
+	}
+	if s.plan.network.InIzar(s.latest().head.slot + 1) {
+		writeError(w, http.StatusBadRequest, "Izar refunds deposits to the old contract")
 		return
 	}
 	made := deposit{slot: s.latest().head.slot + 1, amount: eth.Gwei(request.Amount), owner: eth.Address(request.WithdrawalCredentials[12:])}

@@ -30,7 +30,7 @@ func (s *Server) publishEnvelope(w http.ResponseWriter, r *http.Request) {
 	message := envelope.Message()
 	err = s.importEnvelope(envelope, sha256.Sum256(body), r.URL.Query().Get("broadcast_validation") == "consensus_and_equivocation")
 	name := history.Block{Slot: message.Payload.SlotNumber, BlockHash: history.Hash(message.Payload.BlockHash), Root: history.Hash(message.BeaconBlockRoot)}
-	s.recordPublication(arrived, name, history.ContentOf(envelope.Blobs, envelope.KZGProofs), err)
+	s.recordPublication(arrived, name, history.ContentOf(envelope.Blobs, envelope.KZGProofs), s.plan.leafOf(envelope.PQSignature, auction.Slot(name.Slot), envelope.Root), err)
 	s.answerPublisher(w, err, s.habits().knownEnvelope, s.habits().badEnvelope)
 }
 
@@ -63,7 +63,7 @@ func (s *Server) importEnvelope(envelope *ethtest.Envelope, digest auction.Hash,
 }
 
 func (p *Plan) checkEnvelope(envelope *ethtest.Envelope, b *importedBlock) error {
-	if err := envelope.Check(p.network, b.BeaconBlock, b.parent.Attributes, p.BuilderKey()); err != nil {
+	if err := envelope.Check(p.network, b.BeaconBlock, b.parent.Attributes, p.builderKeyAt(b.parent.Attributes.Slot)); err != nil {
 		return err
 	}
 	if bytes.HasPrefix(envelope.Message().Payload.ExtraData, []byte(InvalidExtraData)) {

@@ -3,9 +3,17 @@ package chain
 import (
 	"net/http"
 	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/izar"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-const payloadCommittee = 512
+func (p *Plan) payloadCommittee(slot auction.Slot) int {
+	if p.network.InIzar(slot) {
+		return izar.PayloadCommittee
+	}
+	return 512
+}
 
 // getForkChoice shows the head and its parent, and only the fields that a relay reads. The payload committee votes three quarters into
 // the block's slot. A payload that the node builds without is one that it has, and that the committee votes against.
@@ -13,14 +21,15 @@ func (s *Server) getForkChoice(w http.ResponseWriter, _ *http.Request) {
 	st, n := s.latest(), s.plan.network
 	voted, yes := 0, 0
 	if time.Since(n.SlotStart(st.head.slot)) >= n.SlotDuration*3/4 {
-		voted = payloadCommittee
+		voted = s.plan.payloadCommittee(st.head.slot)
 	}
 	if st.opens.Attributes.ParentHash == st.head.hash {
 		yes = voted
 	}
 	nodes := forkChoiceNodes(st.head, voted, yes)
 	if st.head.parent != nil {
-		nodes = append(forkChoiceNodes(st.head.parent, payloadCommittee, payloadCommittee), nodes...)
+		all := s.plan.payloadCommittee(st.head.parent.slot)
+		nodes = append(forkChoiceNodes(st.head.parent, all, all), nodes...)
 	}
 	writeData(w, object{"fork_choice_nodes": nodes})
 }

@@ -43,7 +43,7 @@ func (s *Server) preferencesAt(st step) (events []event) {
 		chances = append(chances, proposal{slot, s.plan.usualProposer(slot)})
 	}
 	for _, chance := range chances {
-		if s.plan.network.InGloas(chance.slot) && !s.told[chance] {
+		if s.plan.network.HasPreferences(chance.slot) && !s.plan.isRedrawn(chance.slot, st.slot()-1) && !s.told[chance] {
 			s.told[chance] = true
 			events = append(events, s.preferencesOf(chance, st))
 		}
@@ -54,7 +54,7 @@ func (s *Server) preferencesAt(st step) (events []event) {
 // greet gives a stream that opens before the first auction that slot's preferences, which would otherwise
 // come only with its attributes and race its first bids. It is called with s.mu held.
 func (s *Server) greet(sub *subscriber) {
-	if first := s.plan.Slot(s.current.slot() + 1).steps[0]; len(s.auctions) == 0 && s.plan.network.InGloas(first.slot()) {
+	if first := s.plan.Slot(s.current.slot() + 1).steps[0]; len(s.auctions) == 0 && s.plan.network.HasPreferences(first.slot()) {
 		sub.events <- s.preferencesOf(proposal{first.slot(), first.opens.Attributes.ProposerIndex}, first)
 	}
 }
@@ -70,7 +70,11 @@ func (s *Server) preferencesOf(chance proposal, st step) event {
 }
 
 func (s *Server) preferencesEvent(signed *gloas.SignedProposerPreferences) event {
-	return event{preferencesTopic, object{"version": s.plan.forkAt(auction.Slot(signed.Message.ProposalSlot)), "data": signed}}
+	fork := s.plan.forkAt(auction.Slot(signed.Message.ProposalSlot))
+	if fork >= eth.Izar {
+		return event{preferencesTopic, object{"version": fork, "data": ethtest.SignPQPreferences(s.plan.network, signed.Message)}}
+	}
+	return event{preferencesTopic, object{"version": fork, "data": signed}}
 }
 
 // SendPreferences has the node pass on preferences besides those of the plan.
@@ -135,7 +139,7 @@ func (s *Server) importBlock(b ethtest.BeaconBlock) error {
 	case bytes.HasPrefix(b.Message.Body.Graffiti[:], []byte(InvalidGraffiti)):
 		return errors.New("invalid state root")
 	}
-	if err := s.plan.checked.once(sha256.Sum256(b.SSZ()), func() error { return b.Check(s.plan.network, parent.Attributes, s.plan.BuilderKey()) }); err != nil {
+	if err := s.plan.checked.once(sha256.Sum256(b.SSZ()), func() error { return b.Check(s.plan.network, parent.Attributes, s.plan.builderKeyAt(slot)) }); err != nil {
 		return err
 	}
 	if err := s.checkCover(b.Bid(), parent.block); err != nil && s.plan.network.InGloas(parent.block.slot) {

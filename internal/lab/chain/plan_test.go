@@ -130,7 +130,7 @@ func TestRegionalEventsTouchOnlyTheirRegionAndEnd(t *testing.T) {
 func TestImpossibleScriptsAreRefused(t *testing.T) {
 	for want, script := range map[string]Script{
 		"whole number of seconds": {SlotLength: ms(1500)},
-		"fork must be":            {Fork: "izar"},
+		"fork must be":            {Fork: "later"},
 		"before to be in Gloas":   {Events: []Event{{Kind: WithheldPayload, Slot: 2}}},
 		"between 0 and 1":         {ReorgRate: 3},
 		"kind must be":            {Events: []Event{{Kind: "meteor", Slot: 2}}},

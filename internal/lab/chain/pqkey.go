@@ -33,7 +33,7 @@ func (s *Server) postPQRegistration(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	head := s.latest().head
-	if st := s.standingAfter(head); st != nil && st.first.owner == eth.Address(*tx.From) && builder == s.plan.BuilderKey() {
+	if st := s.standingAfter(head); st != nil && st.first.owner == eth.Address(*tx.From) && builder == s.plan.BuilderKey() && !s.plan.network.InIzar(head.slot) {
 		s.plan.builder.pqKey.Store(&pqRegistration{key, head.slot})
 	}
 	writeData(w, object{"slot": text(head.slot)})

@@ -25,7 +25,7 @@ import (
 type Script struct {
 	// SlotLength is a whole number of seconds, as block timestamps are.
 	SlotLength tomlfile.Duration `toml:"slot_length"`
-	// Fork is "electra", "fulu", "gloas" or "heze".
+	// Fork is "electra", "fulu", "gloas", "heze" or "izar".
 	Fork string `toml:"fork"`
 	// Mainnet gives the chain mainnet's genesis, versions and fork epochs, and starts it at the present slot.
 	// Only tests that play the clients themselves can use it, so no file can set it.
@@ -36,7 +36,9 @@ type Script struct {
 	GloasEpoch uint64 `toml:"gloas_epoch"`
 	// HezeEpoch, if set, changes fork from Gloas to Heze then.
 	HezeEpoch uint64 `toml:"heze_epoch"`
-	// UnknownForkEpoch, if set, has the nodes announce Izar, which relays do not serve. The chain itself does not change.
+	// IzarEpoch, if set, changes fork from Heze to Izar then.
+	IzarEpoch uint64 `toml:"izar_epoch"`
+	// UnknownForkEpoch, if set, has the nodes announce a fork that relays do not know. The chain itself does not change.
 	UnknownForkEpoch uint64 `toml:"unknown_fork_epoch"`
 	// StakeETH, if set, is what the on-chain builder has beyond the 1 ETH that it cannot bid. The chain then keeps its
 	// balance, the network bids from it, and proposers count nothing else. All nodes must run in one process.
@@ -144,7 +146,7 @@ func (s Script) WithDefaults() Script {
 
 // forkEpochs returns when each of the chain's forks starts.
 func (s Script) forkEpochs() map[eth.Fork]uint64 {
-	epochs := map[eth.Fork]uint64{eth.Electra: 0, eth.Fulu: s.FuluEpoch, eth.Gloas: s.GloasEpoch, eth.Heze: s.HezeEpoch}
+	epochs := map[eth.Fork]uint64{eth.Electra: 0, eth.Fulu: s.FuluEpoch, eth.Gloas: s.GloasEpoch, eth.Heze: s.HezeEpoch, eth.Izar: s.IzarEpoch}
 	named, _ := eth.ParseFork(s.Fork)
 	for fork := eth.Newest; fork > named && epochs[fork] == 0; fork-- {
 		delete(epochs, fork)
@@ -155,6 +157,12 @@ func (s Script) forkEpochs() map[eth.Fork]uint64 {
 // HasGloas reports whether the chain is ever in Gloas or a later fork.
 func (s Script) HasGloas() bool {
 	_, scheduled := s.forkEpochs()[eth.Gloas]
+	return scheduled
+}
+
+// HasIzar reports whether the chain is ever in Izar or a later fork.
+func (s Script) HasIzar() bool {
+	_, scheduled := s.forkEpochs()[eth.Izar]
 	return scheduled
 }
 
@@ -173,11 +181,13 @@ func (s Script) Validate() error {
 	}
 	require(slot > 0 && slot%time.Second == 0, "slot_length must be a whole number of seconds, not %s", s.SlotLength)
 	fork, _ := eth.ParseFork(s.Fork)
-	require(fork.Known() && s.Fork == fork.String(), `fork must be "electra", "fulu", "gloas" or "heze", not %q`, s.Fork)
+	require(fork.Known() && s.Fork == fork.String(), `fork must be "electra", "fulu", "gloas", "heze" or "izar", not %q`, s.Fork)
 	require(s.GloasEpoch == 0 || s.Fork == "fulu" && s.GloasEpoch >= s.FuluEpoch, `gloas_epoch needs fork = "fulu", and must not come before fulu_epoch`)
 	require(s.FuluEpoch == 0 || fork < eth.Gloas, "fulu_epoch cannot go with fork = %q", s.Fork)
 	require(s.HezeEpoch == 0 || (fork == eth.Gloas || s.GloasEpoch > 0) && s.HezeEpoch >= s.GloasEpoch,
 		`heze_epoch needs fork = "gloas" or a gloas_epoch, and must not come before that`)
+	require(s.IzarEpoch == 0 || (fork == eth.Heze || s.HezeEpoch > 0) && s.IzarEpoch >= s.HezeEpoch,
+		`izar_epoch needs fork = "heze" or a heze_epoch, and must not come before that`)
 	require(s.StakeETH == 0 || s.StakeETH > 0 && s.StakeETH <= 1e6 && s.HasGloas(), "stake_eth must be from 0 to 1000000, and needs a chain with Gloas")
 	for _, client := range s.mix() {
 		require(clients[client].version != "", "client must be one of %q, not %q", slices.Sorted(maps.Keys(clients)), client)

@@ -39,6 +39,7 @@ type Simulator struct {
 // requestLists are in the order in which forks added them.
 var requestLists = []string{
 	"deposits", "withdrawals", "consolidations", "builder_deposits", "builder_exits", "validator_pq_registrations", "builder_pq_registrations",
+	"legacy_builder_deposits", "validator_deposits",
 }
 
 // unknownList returns a list that the method's type lacks. reth refuses a call for one, even if it is empty.

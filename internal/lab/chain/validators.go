@@ -32,8 +32,17 @@ func newValidatorSet(count int) *validatorSet {
 	return set
 }
 
-// find takes an index or a key.
-func (v *validatorSet) find(id string) (index int, found bool) {
+// findValidator takes an index, or a key that a slot's state has.
+func (p *Plan) findValidator(slot auction.Slot, id string) (index int, found bool) {
+	v := p.validators()
+	if key, err := eth.ParseValidatorKey(id); err == nil && p.network.InIzar(slot) {
+		for index := range v.keys {
+			if p.validatorKeyAt(slot, index) == key {
+				return index, true
+			}
+		}
+		return 0, false
+	}
 	if key, err := eth.ParsePublicKey(id); err == nil {
 		index = int(v.indices[[8]byte(key[40:])])
 		return index, v.keys[index] == key
@@ -42,10 +51,10 @@ func (v *validatorSet) find(id string) (index int, found bool) {
 	return index, err == nil && index >= 0 && index < len(v.keys)
 }
 
-func (v *validatorSet) describe(index int) object {
-	const balance = "32000000000"
+func (p *Plan) describeValidator(slot auction.Slot, index int) object {
+	balance := text(p.stakeAt(slot, index))
 	return object{"index": text(index), "balance": balance, "status": "active_ongoing", "validator": object{
-		"pubkey":                       text(v.keys[index]),
+		"pubkey":                       keyText(p.validatorKeyAt(slot, index)),
 		"withdrawal_credentials":       text(auction.Hash{}),
 		"effective_balance":            balance,
 		"slashed":                      false,
@@ -57,9 +66,9 @@ func (v *validatorSet) describe(index int) object {
 }
 
 func (s *Server) getValidator(w http.ResponseWriter, r *http.Request) {
-	set := s.plan.validators()
-	if index, found := set.find(r.PathValue("id")); found {
-		writeState(w, set.describe(index))
+	head := s.latest().head.slot
+	if index, found := s.plan.findValidator(head, r.PathValue("id")); found {
+		writeState(w, s.plan.describeValidator(head, index))
 	} else {
 		writeError(w, http.StatusNotFound, "validator not found")
 	}
@@ -80,7 +89,7 @@ func (s *Server) postValidators(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) listValidators(w http.ResponseWriter, ids []string) {
-	set := s.plan.validators()
+	set, head := s.plan.validators(), s.latest().head.slot
 	if len(ids) == 0 {
 		if len(set.keys) > maxUnfiltered {
 			writeError(w, http.StatusBadRequest, "too many validators to list: name the ones you want")
@@ -92,8 +101,8 @@ func (s *Server) listValidators(w http.ResponseWriter, ids []string) {
 	}
 	rows := []object{}
 	for _, id := range ids {
-		if index, found := set.find(id); found {
-			rows = append(rows, set.describe(index))
+		if index, found := s.plan.findValidator(head, id); found {
+			rows = append(rows, s.plan.describeValidator(head, index))
 		}
 	}
 	writeState(w, rows)

@@ -16,7 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
-	"github.com/tollgate-relay/tollgate/internal/chain/heze"
+	"github.com/tollgate-relay/tollgate/internal/chain/izar"
 )
 
 const maxCallSize = 64 << 20
@@ -51,7 +51,7 @@ func (f flashbots) ValidateBuilderSubmissionV6(ctx context.Context, bid Submissi
 	if bid.Payload == nil || common.Hash(bid.Payload.BlockHash) != bid.Message.BlockHash {
 		return errors.New("incorrect BlockHash")
 	}
-	message := ethtest.EnvelopeMessage{Payload: bid.Payload, ExecutionRequests: heze.FromGloas(&bid.Requests), ParentBeaconBlockRoot: [32]byte(bid.BeaconRoot)}
+	message := ethtest.EnvelopeMessage{Payload: bid.Payload, ExecutionRequests: izar.FromGloas(&bid.Requests), ParentBeaconBlockRoot: [32]byte(bid.BeaconRoot)}
 	block, err := message.Block(bid.Bundle.Commitments)
 	if err != nil {
 		return err

@@ -78,7 +78,7 @@ func TestNoDepositIsSignedBeforeTheFork(t *testing.T) {
 }
 
 func TestForksAheadAreWarnedOf(t *testing.T) {
-	_, client := startChain(t, chain.Script{Fork: "gloas", HezeEpoch: 1000, UnknownForkEpoch: 2000}, eth.GenerateKey())
+	_, client := startChain(t, chain.Script{Fork: "gloas", HezeEpoch: 1000, IzarEpoch: 1500, UnknownForkEpoch: 2000}, eth.GenerateKey())
 	require.Regexp(t, "WARN .*Izar will exit the builder", findings(config.Relay{}, func(e *exam) {
 		e.beacon, e.setup.Roster.OnChainBuilder = client, &config.OnChainBuilder{}
 		e.checkPQKey(t.Context(), client.Network())
@@ -90,5 +90,5 @@ func TestForksAheadAreWarnedOf(t *testing.T) {
 		e.checkFork(client.Network())
 		e.checkSimulator(t.Context(), client.Network())
 	})
-	require.Regexp(t, `(?s)WARN .*the fork izar at epoch 2000.*FAIL .*the chain is on Gloas, but.*WARN .*does not know the fork heze`, found)
+	require.Regexp(t, `(?s)WARN .*the fork later at epoch 2000.*FAIL .*the chain is on Gloas, but.*WARN .*does not know the fork heze`, found)
 }

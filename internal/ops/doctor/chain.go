@@ -87,6 +87,9 @@ func (e *exam) examineBeaconNode(ctx context.Context, address string) beaconFind
 		cause, _, _ := strings.Cut(err.Error(), "\n")
 		return beaconFinding{finding: cause, fix: "start the node with its HTTP API on, or correct beacon_nodes"}
 	}
+	if key := e.setup.PQKey; key != nil {
+		client.KnowAs(auction.PublicKey(key.Builder), key.Public)
+	}
 	client.TrustClients(e.setup.Relay.TrustedClients)
 	if e.setup.Relay.UnsafePublishing {
 		client.AllowUnsafePublishing()

@@ -48,7 +48,7 @@ func (c *PQCheck) Look(ctx context.Context) *PQStanding {
 	network, ours := c.Chain.Network(), c.Policy().OnChainBuilder
 	now := network.SlotAt(time.Now())
 	fork, unsupported := network.ForkAt(now)
-	izarAhead := network.Current().UnsupportedName == eth.Izar
+	izarAhead := network.Current().Start(eth.Izar) != eth.Never
 	if ours == nil || unsupported != nil || c.Key == nil && !izarAhead {
 		return nil
 	}
@@ -57,7 +57,10 @@ func (c *PQCheck) Look(ctx context.Context) *PQStanding {
 		s.Held = &c.Key.Public
 	}
 	var unread error
-	if fork >= eth.Heze {
+	if fork >= eth.Izar {
+		s.Problem = c.lookInIzar(ctx, s, now, ours)
+		return s
+	} else if fork >= eth.Heze {
 		var found beacon.PQRegistration
 		if found, unread = c.Chain.PQRegistration(ctx, auction.PublicKey(ours.Key)); unread == nil {
 			s.Registered, s.ReadAt, s.costly = found.Key, now, found.Costly
@@ -79,6 +82,22 @@ func (c *PQCheck) Look(ctx context.Context) *PQStanding {
 		s.Problem = fmt.Sprintf("at slot %d the builder's post-quantum key was %s, but builder_pq_key_file holds %s", now, s.Registered, c.Key.Public)
 	}
 	return s
+}
+
+// lookInIzar goes by the list of builders, which has the key itself by then. It returns the problem.
+func (c *PQCheck) lookInIzar(ctx context.Context, s *PQStanding, now auction.Slot, ours *config.OnChainBuilder) string {
+	s.ReadAt = now // so that the next look is soon: this one is cheap
+	switch entry, err := c.Chain.Builder(ctx, auction.PublicKey(ours.Key)); {
+	case err != nil && c.Key != nil && c.Key.Builder == ours.Key:
+		s.Due = false // as until Izar's first block
+		return fmt.Sprintf("no beacon node can tell if the chain has the builder's post-quantum key: %v", err)
+	case err != nil:
+		return err.Error()
+	case entry.Status == beacon.Unknown:
+		return fmt.Sprintf("the chain has no builder with the key %s of builder_pq_key_file: the builder registered another, or none and was exited", c.Key.Public)
+	}
+	s.Registered = s.Held
+	return ""
 }
 
 // Watch keeps looking, since the builder's owner can replace the key until the fork.
@@ -113,7 +132,9 @@ func RegisterPQKey(ctx context.Context, chain *beacon.Client, key *config.PQKey,
 		return tx, fmt.Errorf("the key was made for chain %d, and the beacon node is on chain %d: each chain needs a key of its own", key.ChainID, chainID)
 	}
 	if fork, err := network.ForkAt(network.SlotAt(time.Now())); err != nil {
-		return tx, fmt.Errorf("keys are taken only until Izar: %w", err)
+		return tx, err
+	} else if fork >= eth.Izar {
+		return tx, errors.New("keys were taken only until Izar")
 	} else if fork < eth.Gloas {
 		return tx, errors.New("the chain has no builders until Gloas, and drops the key of one that it does not know")
 	}

@@ -127,7 +127,7 @@ func Attributes(network *eth.Network, slot auction.Slot, parent auction.Hash, pr
 		ParentRoot:    sha256.Sum256(parent[:]),
 		ParentNumber:  uint64(slot),
 		ProposerIndex: uint64(proposer),
-		Proposer:      Validator(proposer).Public(),
+		Proposer:      KeyIn(network.Current().ForkIn(network.Epoch(slot)), Validator(proposer)),
 		Timestamp:     uint64(network.SlotStart(slot).Unix()),
 		PrevRandao:    Hash("randao", uint64(slot)),
 		Withdrawals:   []eth.Withdrawal{{Index: uint64(slot), Validator: 7, Address: FeeRecipient(7), Amount: 1_000_000}},

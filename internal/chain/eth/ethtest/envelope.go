@@ -11,7 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
-	"github.com/tollgate-relay/tollgate/internal/chain/heze"
+	"github.com/tollgate-relay/tollgate/internal/chain/izar"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -22,6 +22,8 @@ type Envelope struct {
 	Signed    any
 	KZGProofs []deneb.KZGProof
 	Blobs     []deneb.Blob
+	// PQSignature is set from Izar on.
+	PQSignature *izar.Signature
 
 	message   *EnvelopeMessage
 	signature phase0.BLSSignature
@@ -31,7 +33,9 @@ type Envelope struct {
 
 // ParseEnvelope decodes the SSZ body of a request to publish an envelope with its blobs.
 func ParseEnvelope(fork eth.Fork, encoded []byte) (*Envelope, error) {
-	if fork >= eth.Heze {
+	if fork >= eth.Izar {
+		return parseIzarEnvelope(encoded)
+	} else if fork >= eth.Heze {
 		return parseHezeEnvelope(encoded)
 	}
 	var contents apigloas.SignedExecutionPayloadEnvelopeContents
@@ -42,23 +46,25 @@ func ParseEnvelope(fork eth.Fork, encoded []byte) (*Envelope, error) {
 	m := signed.Message
 	return &Envelope{
 		Signed: signed, KZGProofs: contents.KZGProofs, Blobs: contents.Blobs, signature: signed.Signature, ownMessage: m, ownRequests: m.ExecutionRequests,
-		message: &EnvelopeMessage{m.Payload, heze.FromGloas(m.ExecutionRequests), m.BuilderIndex, m.BeaconBlockRoot, m.ParentBeaconBlockRoot},
+		message: &EnvelopeMessage{m.Payload, izar.FromGloas(m.ExecutionRequests), m.BuilderIndex, m.BeaconBlockRoot, m.ParentBeaconBlockRoot},
 	}, nil
 }
 
 // Message returns what the builder signed.
 func (e *Envelope) Message() *EnvelopeMessage { return e.message }
 
+// Root returns the message's.
+func (e *Envelope) Root() (auction.Hash, error) { return ssz.HashTreeRoot(e.ownMessage) }
+
 // Check makes the checks of verify_execution_payload_envelope, and counts the blobs and proofs. It does not verify the proofs.
 func (e *Envelope) Check(network *eth.Network, block BeaconBlock, a *eth.Attributes, builder auction.PublicKey) error {
 	message, bid := e.Message(), block.Bid().Message
-	root, rootErr := ssz.HashTreeRoot(e.ownMessage)
+	root, rootErr := e.Root()
 	requestsRoot, requestsErr := ssz.HashTreeRoot(e.ownRequests)
-	signature := eth.Signature(e.signature)
 	switch p, blobs := message.Payload, len(bid.BlobKZGCommitments); {
 	case rootErr != nil || requestsErr != nil:
 		return errors.Join(rootErr, requestsErr)
-	case message.BuilderIndex != bid.BuilderIndex || !eth.Verify(builder, root, network.BeaconBuilderDomain(a.Slot), signature):
+	case message.BuilderIndex != bid.BuilderIndex || !verify(builder, root, network.BeaconBuilderDomain(a.Slot), e.signature, e.PQSignature):
 		return errors.New("envelope is not signed by the bid's builder")
 	case auction.Hash(message.BeaconBlockRoot) != block.Root() || message.ParentBeaconBlockRoot != block.Message.ParentRoot:
 		return errors.New("envelope is for another block")

@@ -1,6 +1,8 @@
 package ethtest
 
 import (
+	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +17,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/heze"
+	"github.com/tollgate-relay/tollgate/internal/chain/izar"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -77,12 +80,24 @@ func Encode(container any, isSSZ bool) []byte {
 // PayloadBid is a relay's answer to getExecutionPayloadBid, as a proposer sees it.
 type PayloadBid struct {
 	*gloas.SignedExecutionPayloadBid
+	// PQSignature replaces the signature from Izar on.
+	PQSignature *izar.Signature
 }
 
 // ParsePayloadBid decodes the body of a response.
 func ParsePayloadBid(body []byte, isSSZ bool) (PayloadBid, error) {
+	var versioned struct{ Version eth.Fork }
+	if isSSZ && len(body) > 4 && binary.LittleEndian.Uint32(body) > izar.SignatureSize || !isSSZ && json.Unmarshal(body, &versioned) == nil && versioned.Version >= eth.Izar {
+		bid := new(izar.SignedPayloadBid)
+		err := DecodeReply(body, isSSZ, bid)
+		return fromIzar(bid), err
+	}
 	bid := new(gloas.SignedExecutionPayloadBid)
-	return PayloadBid{bid}, DecodeReply(body, isSSZ, bid)
+	return PayloadBid{SignedExecutionPayloadBid: bid}, DecodeReply(body, isSSZ, bid)
+}
+
+func fromIzar(bid *izar.SignedPayloadBid) PayloadBid {
+	return PayloadBid{&gloas.SignedExecutionPayloadBid{Message: bid.Message}, &bid.Signature}
 }
 
 // BlockHash returns the execution block hash on offer.
@@ -111,7 +126,7 @@ func (b PayloadBid) Check(network *eth.Network, a *eth.Attributes, builder aucti
 		return err
 	case uint64(bid.BuilderIndex) != builderIndex:
 		return fmt.Errorf("there is no builder %d", bid.BuilderIndex)
-	case !eth.Verify(builder, root, network.BeaconBuilderDomain(a.Slot), eth.Signature(b.Signature)):
+	case network.InIzar(a.Slot) != (b.PQSignature != nil) || !verify(builder, root, network.BeaconBuilderDomain(a.Slot), b.Signature, b.PQSignature):
 		return errors.New("bid has an invalid signature")
 	case bid.Value != 0 && eth.Address(bid.FeeRecipient) != FeeRecipient(int(a.ProposerIndex)):
 		return fmt.Errorf("bid has the stake pay %s, which is not the proposer's fee recipient", bid.FeeRecipient)
@@ -124,15 +139,17 @@ func (b PayloadBid) Check(network *eth.Network, a *eth.Attributes, builder aucti
 }
 
 // BeaconBlock is a signed block from Gloas on. Tests may change it and call Sign again.
-// In Heze it is still held in Gloas's container, and is encoded and hashed in Heze's.
+// In later forks it is still held in Gloas's container, and is encoded and hashed in their own.
 type BeaconBlock struct {
 	*gloas.SignedBeaconBlock
 	// hezeRequests, in Heze, stands in for the body's ParentExecutionRequests.
 	hezeRequests *heze.ExecutionRequests
+	// Izar has the signature from then on, and all of the body but its graffiti.
+	Izar *izar.SignedBeaconBlock
 }
 
-// SignBlock wraps the bid in a block, and signs that with the key of Validator(ProposerIndex).
-func (b PayloadBid) SignBlock(network *eth.Network, attributes *eth.Attributes) BeaconBlock {
+// SignBlock wraps the bid in a block, and signs that with the key of Validator(ProposerIndex). Only Izar's has votes.
+func (b PayloadBid) SignBlock(network *eth.Network, attributes *eth.Attributes, votes ...*izar.Attestation) BeaconBlock {
 	block := BeaconBlock{SignedBeaconBlock: &gloas.SignedBeaconBlock{Message: &gloas.BeaconBlock{
 		Slot:          phase0.Slot(attributes.Slot),
 		ProposerIndex: phase0.ValidatorIndex(attributes.ProposerIndex),
@@ -144,7 +161,12 @@ func (b PayloadBid) SignBlock(network *eth.Network, attributes *eth.Attributes) 
 			ParentExecutionRequests:   &gloas.ExecutionRequests{},
 		},
 	}}}
-	if fork, _ := network.ForkAt(attributes.Slot); fork >= eth.Heze {
+	if fork, _ := network.ForkAt(attributes.Slot); fork >= eth.Izar {
+		bid := &izar.SignedPayloadBid{Message: b.Message, Signature: *cmp.Or(b.PQSignature, new(izar.Signature))}
+		block.Izar = &izar.SignedBeaconBlock{Message: &izar.BeaconBlock{Body: &izar.BeaconBlockBody{
+			Attestations: votes, SignedExecutionPayloadBid: bid, ParentExecutionRequests: new(eth.Requests),
+		}}}
+	} else if fork >= eth.Heze {
 		block.hezeRequests = new(heze.ExecutionRequests)
 	}
 	block.Sign(network, Validator(int(attributes.ProposerIndex)))
@@ -153,24 +175,35 @@ func (b PayloadBid) SignBlock(network *eth.Network, attributes *eth.Attributes) 
 
 // Sign replaces the block's signature.
 func (b BeaconBlock) Sign(network *eth.Network, key *eth.SecretKey) {
-	b.Signature = phase0.BLSSignature(key.Sign(b.Root(), network.ProposerDomain(auction.Slot(b.Message.Slot))))
+	if domain := network.ProposerDomain(auction.Slot(b.Message.Slot)); b.Izar != nil {
+		b.Izar.Signature = signPQ(key, b.Root(), domain)
+	} else {
+		b.Signature = phase0.BLSSignature(key.Sign(b.Root(), domain))
+	}
 }
 
 // Root returns the beacon block root.
 func (b BeaconBlock) Root() auction.Hash {
 	if b.Fork() >= eth.Heze {
-		return must(ssz.HashTreeRoot(b.inHeze().Message))
+		_, message := b.inLaterFork()
+		return must(ssz.HashTreeRoot(message))
 	}
 	return must(b.Message.HashTreeRoot())
 }
 
 // Bid returns the bid that the block takes.
-func (b BeaconBlock) Bid() PayloadBid { return PayloadBid{b.Message.Body.SignedExecutionPayloadBid} }
+func (b BeaconBlock) Bid() PayloadBid {
+	if b.Izar != nil {
+		return fromIzar(b.Izar.Message.Body.SignedExecutionPayloadBid)
+	}
+	return PayloadBid{SignedExecutionPayloadBid: b.Message.Body.SignedExecutionPayloadBid}
+}
 
 // SSZ returns the body of a request to the beacon blocks endpoint.
 func (b BeaconBlock) SSZ() []byte {
 	if b.Fork() >= eth.Heze {
-		return Encode(b.inHeze(), true)
+		signed, _ := b.inLaterFork()
+		return Encode(signed, true)
 	}
 	return must(b.MarshalSSZ())
 }
@@ -178,7 +211,7 @@ func (b BeaconBlock) SSZ() []byte {
 // JSON returns the body of a request to the beacon blocks endpoint.
 func (b BeaconBlock) JSON() []byte {
 	if b.Fork() >= eth.Heze {
-		return b.hezeJSON()
+		return b.laterJSON()
 	}
 	decoded := new(gloas.SignedBeaconBlock) // which has empty lists for nil ones
 	_ = decoded.UnmarshalSSZ(b.SSZ())
@@ -187,7 +220,11 @@ func (b BeaconBlock) JSON() []byte {
 
 // Check verifies the proposer's signature and the bid.
 func (b BeaconBlock) Check(network *eth.Network, a *eth.Attributes, builder auction.PublicKey) error {
-	if uint64(b.Message.ProposerIndex) != a.ProposerIndex || !eth.Verify(a.Proposer, b.Root(), network.ProposerDomain(a.Slot), eth.Signature(b.Signature)) {
+	var pq *izar.Signature
+	if b.Izar != nil {
+		pq = &b.Izar.Signature
+	}
+	if uint64(b.Message.ProposerIndex) != a.ProposerIndex || !verify(a.Proposer, b.Root(), network.ProposerDomain(a.Slot), b.Signature, pq) {
 		return errors.New("block is not signed by the slot's proposer")
 	}
 	return b.Bid().Check(network, a, builder)

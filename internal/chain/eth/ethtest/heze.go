@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/heze"
+	"github.com/tollgate-relay/tollgate/internal/chain/izar"
 )
 
 // ParseBeaconBlock decodes the SSZ of a block from Gloas on.
@@ -15,6 +16,9 @@ func ParseBeaconBlock(fork eth.Fork, encoded []byte) (BeaconBlock, error) {
 	block := BeaconBlock{SignedBeaconBlock: new(gloas.SignedBeaconBlock)}
 	if fork < eth.Heze {
 		return block, block.UnmarshalSSZ(encoded)
+	}
+	if fork >= eth.Izar {
+		return parseIzarBlock(encoded)
 	}
 	var signed heze.SignedBeaconBlock
 	if err := ssz.UnmarshalSSZ(&signed, encoded); err != nil {
@@ -32,7 +36,9 @@ func ParseBeaconBlock(fork eth.Fork, encoded []byte) (BeaconBlock, error) {
 
 // Fork returns the fork whose form the block has.
 func (b BeaconBlock) Fork() eth.Fork {
-	if b.hezeRequests != nil {
+	if b.Izar != nil {
+		return eth.Izar
+	} else if b.hezeRequests != nil {
 		return eth.Heze
 	}
 	return eth.Gloas
@@ -48,33 +54,50 @@ func (b BeaconBlock) inHeze() *heze.SignedBeaconBlock {
 	return &heze.SignedBeaconBlock{Message: message, Signature: b.Signature}
 }
 
-// hezeJSON uses the encoder that writes a nil list as an empty one.
-func (b BeaconBlock) hezeJSON() []byte { return must(json.Marshal(b.inHeze())) }
+// inLaterFork returns a block from Heze on, and its message, in their fork's containers.
+func (b BeaconBlock) inLaterFork() (signed, message any) {
+	if b.Izar != nil {
+		block := b.inIzar()
+		return block, block.Message
+	}
+	block := b.inHeze()
+	return block, block.Message
+}
 
-// EnvelopeMessage is Heze's ExecutionPayloadEnvelope, which can hold Gloas's too.
-type EnvelopeMessage struct {
+// laterJSON uses the encoder that writes a nil list as an empty one.
+func (b BeaconBlock) laterJSON() []byte {
+	signed, _ := b.inLaterFork()
+	return must(json.Marshal(signed))
+}
+
+// EnvelopeMessage is the newest ExecutionPayloadEnvelope, which can hold the others too.
+type EnvelopeMessage envelopeMessage[eth.Requests]
+
+type envelopeMessage[R any] struct {
 	Payload               *gloas.ExecutionPayload `ssz-index:"0"`
-	ExecutionRequests     *heze.ExecutionRequests `ssz-index:"1"`
+	ExecutionRequests     *R                      `ssz-index:"1"`
 	BuilderIndex          gloas.BuilderIndex      `ssz-index:"2"`
 	BeaconBlockRoot       phase0.Root             `ssz-index:"3"`
 	ParentBeaconBlockRoot phase0.Root             `ssz-index:"4"`
 }
 
+type envelopeContents[S any] struct {
+	Signed    *S
+	KZGProofs []deneb.KZGProof `ssz-max:"33554432"`
+	Blobs     []deneb.Blob     `ssz-max:"4096"`
+}
+
 func parseHezeEnvelope(encoded []byte) (*Envelope, error) {
-	var contents struct {
-		Signed *struct {
-			Message   *EnvelopeMessage
-			Signature phase0.BLSSignature
-		}
-		KZGProofs []deneb.KZGProof `ssz-max:"33554432"`
-		Blobs     []deneb.Blob     `ssz-max:"4096"`
-	}
+	var contents envelopeContents[struct {
+		Message   *envelopeMessage[heze.ExecutionRequests]
+		Signature phase0.BLSSignature
+	}]
 	if err := ssz.UnmarshalSSZ(&contents, encoded); err != nil {
 		return nil, err
 	}
-	signed := contents.Signed
+	signed, m := contents.Signed, contents.Signed.Message
 	return &Envelope{
-		Signed: signed, KZGProofs: contents.KZGProofs, Blobs: contents.Blobs, message: signed.Message, signature: signed.Signature,
-		ownMessage: signed.Message, ownRequests: signed.Message.ExecutionRequests,
+		Signed: signed, KZGProofs: contents.KZGProofs, Blobs: contents.Blobs, signature: signed.Signature, ownMessage: m, ownRequests: m.ExecutionRequests,
+		message: &EnvelopeMessage{m.Payload, izar.FromHeze(m.ExecutionRequests), m.BuilderIndex, m.BeaconBlockRoot, m.ParentBeaconBlockRoot},
 	}, nil
 }

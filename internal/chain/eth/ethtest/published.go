@@ -12,7 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
-	"github.com/tollgate-relay/tollgate/internal/chain/heze"
+	"github.com/tollgate-relay/tollgate/internal/chain/izar"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -71,7 +71,7 @@ func (p *Published) Check(network *eth.Network, a *eth.Attributes) error {
 	case len(p.Contents.Blobs) != blobs || len(p.Contents.KZGProofs) != proofs:
 		return fmt.Errorf("block has %d commitments, %d blobs and %d proofs", blobs, len(p.Contents.Blobs), len(p.Contents.KZGProofs))
 	}
-	return checkExecution(executableData(body.ExecutionPayload), body.BlobKZGCommitments, heze.FromElectra(body.ExecutionRequests), a)
+	return checkExecution(executableData(body.ExecutionPayload), body.BlobKZGCommitments, izar.FromElectra(body.ExecutionRequests), a)
 }
 
 func checkExecution(data engine.ExecutableData, commitments []deneb.KZGCommitment, requests *eth.Requests, a *eth.Attributes) error {

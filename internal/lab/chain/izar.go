@@ -1,0 +1,77 @@
+package chain
+
+import (
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/chain/izar"
+	"github.com/tollgate-relay/tollgate/internal/chain/xmss"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
+)
+
+// RegisterPQKey gives the builder a post-quantum key from genesis on.
+func (p *Plan) RegisterPQKey(key xmss.PublicKey) { p.builder.pqKey.Store(&pqRegistration{key: key}) }
+
+// builderKeyAt returns the key that must sign a slot's bids and envelopes. Izar gives a builder that has registered none a key that nobody holds.
+func (p *Plan) builderKeyAt(slot auction.Slot) auction.PublicKey {
+	key := p.BuilderKey()
+	if !p.network.InIzar(slot) {
+		return key
+	} else if registered := p.builder.pqKey.Load(); registered != nil {
+		return eth.PQKey(registered.key)
+	}
+	return eth.PQKey(xmss.PublicKey(key[:]))
+}
+
+// exitedAt reports whether Izar has exited the builder by a slot.
+func (p *Plan) exitedAt(slot auction.Slot) bool {
+	return p.network.InIzar(slot) && p.builder.pqKey.Load() == nil
+}
+
+// validatorKeyAt returns a validator's key in a slot's state.
+func (p *Plan) validatorKeyAt(slot auction.Slot, index int) auction.PublicKey {
+	if p.network.InIzar(slot) {
+		return ethtest.KeyIn(eth.Izar, ethtest.Validator(index))
+	}
+	return p.validators().keys[index]
+}
+
+// keyText writes a key at its own length.
+func keyText(key auction.PublicKey) string {
+	if pq, ok := eth.AsPQ(key); ok {
+		return pq.String()
+	}
+	return key.String()
+}
+
+// misfitsState reports whether an id is a key of another length than those in a slot's state.
+func (p *Plan) misfitsState(slot auction.Slot, id string) bool {
+	key, _ := hexutil.Decode(id)
+	return strings.HasPrefix(id, "0x") && p.network.InIzar(slot) != (len(key) == izar.KeySize)
+}
+
+// stakeAt is a validator's effective balance. By Izar every fourth has gathered as much as it may.
+func (p *Plan) stakeAt(slot auction.Slot, index int) eth.Gwei {
+	if p.network.InIzar(slot) && index%4 == 3 {
+		return 8192e9
+	}
+	return 32e9
+}
+
+// isRedrawn reports whether Izar will give a slot another proposer than the one that is foreseen while another slot is on sale.
+func (p *Plan) isRedrawn(slot, onSale auction.Slot) bool {
+	return p.network.InIzar(slot) && !p.network.InIzar(onSale)
+}
+
+// leafOf says what a builder's signature has spent. It is nil before Izar.
+func (p *Plan) leafOf(signature *izar.Signature, slot auction.Slot, root func() (auction.Hash, error)) *history.Leaf {
+	if signature == nil {
+		return nil
+	}
+	message, _ := root() // it has been decoded
+	return &history.Leaf{Number: xmss.Signature(*signature).LeafIndex(), Signed: history.Hash(ethtest.SigningRoot(message, p.network.BeaconBuilderDomain(slot)))}
+}
