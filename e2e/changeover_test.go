@@ -55,9 +55,15 @@ func TestNewRelaysDeliverAHeaderThatOldOnesServed(t *testing.T) {
 			require.Error(t, err)
 			require.Regexp(t, `would not start: .*max_level: is \d, .*Remove the line`, string(said))
 
+			sleepUntil(n.nextAuction().Start)
+			changed := make(chan error, 1)
+			go func() {
+				_, err := n.Break(t.Context(), change)
+				changed <- err
+			}()
 			due, deliver := n.serveEarly(t)
-			_, err = n.Break(t.Context(), change)
-			require.NoError(t, err)
+			require.Less(t, time.Since(n.eth.SlotStart(due-1)), n.eth.SlotDuration/2, "the old relays were to serve it")
+			require.NoError(t, <-changed)
 			require.Less(t, n.eth.SlotAt(time.Now()), due, "the old relays were to be gone by then")
 			deliver()
 
@@ -79,7 +85,6 @@ func hasWireMismatch(s status.Status, name string) bool {
 
 // serveEarly has a late relay serve a header as soon as an auction opens. The function that it returns demands its payload of a punctual one.
 func (n *network) serveEarly(t *testing.T) (due auction.Slot, deliver func()) {
-	n.nextAuction()
 	parent := n.nextAuction().Final()
 	a := parent.Attributes
 	if fork, _ := n.eth.ForkAt(a.Slot); fork < eth.Gloas {

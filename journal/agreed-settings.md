@@ -36,7 +36,7 @@ They had to carry on with no command if their files matched, and be safe from ed
 | Each relay freezes what its file says at the upgrade | Files that differ could not be mended by editing them, and a relay with a new disk would freeze an edit |
 | **One choice in the stake's table, once the files match** | Chosen. The table already has refills, backups and single-decree Paxos |
 
-Two demands conflict for a relay that is down at the upgrade: its file may differ, and a dead member must not stop the stake. It is awaited for 30 s, and then a quorum's settings stand, as they would by approval.
+Two demands conflict for a relay that is down at the upgrade: its file may differ, and a dead member must not stop the stake. It was awaited for 30 s, and then a quorum's settings stood. [J2](bugs/j2-unseen-file.md) ended that.
 With one of five relays down, the first staked bid was taken 35 s after the change-over. A relay that has once shown another file is remembered, so stopping it does not end the disagreement until a voter restarts.
 
 ## Takings

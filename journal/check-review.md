@@ -886,3 +886,11 @@ E27's test is now a plain one, with one more refusal before the bid and one more
 These await a second reader. Five tests used Izar as the fork that relays do not know. They now use one named `later`, or `izar_epoch` where they are about the key:
 `TestAnUnknownForkIsReportedAndThenMakesTheRelayUnready`, `TestACoopMakesRegistersAndChecksItsPostQuantumKey`, `TestForksAheadAreWarnedOf`, `TestAnUpgradedNodesScheduleTakesOverWithinASlot` and the scripts that `lab/chain` refuses.
 The first no longer expects the warning about the key, which the second still does. `TestBidBecomesAPublishableEnvelope` takes each fork's own key. The tests of votes and payloads changed only in how they call.
+
+## Every file is seen (J2)
+
+These await a second reader.
+
+- `policy-files-match` now fails any adoption over an unseen file, where it allowed one after 20 s. `policy-adopted` demands an adoption beside a dead relay only if the command had seen its file.
+- The two mutants of the 30 s wait gave way to two of the new rule. Two others follow their moved lines. J2's test has lost its clock, with the rule's.
+- `TestNewRelaysDeliverAHeaderThatOldOnesServed` starts the command before the header is served, since the command now watches a roll call first. It checks that the header still comes before the stop.

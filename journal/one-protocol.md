@@ -50,7 +50,7 @@ With no gap in sight it goes ahead as before, but a voter must then see its chec
 Gaps will be rare in Gloas, where nearly every proposer gossips preferences. A proposer could also register between the last look and the stop.
 
 **A stopped relay.** The manual said to start one on the new release. Three of five did so with another `wallet`, adopted it at once beside two running old relays, and took a staked bid that paid it.
-The manual and the command now say to start it on the old release first, where the command compares the files. A quorum that skips the command still decides.
+The manual and the command now say to start it on the old release first, where the command compares the files. A quorum that skips the command now [waits](bugs/j2-unseen-file.md).
 
 ## What running it found
 

@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ops/changeover"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/policy"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
@@ -24,7 +25,7 @@ type changeOverCmd struct {
 }
 
 func (c *changeOverCmd) Help() string {
-	return `Run this from the new program, beside a relay of v0.6.0 or v0.6.1. It checks that the new release can start on the relay's files, and changes nothing. ` +
+	return `Run this from the new program, beside a relay of v0.6.0 or v0.6.1. It checks that the new release can start on the relay's files, and notes in the data folder whose roster files match. ` +
 		`It succeeds at the moment at which the relay can be restarted with no block lost, so let the shell do that at once:
 
     ./tollgate change-over --slot N && mv tollgate /usr/local/bin/ && systemctl restart tollgate
@@ -57,6 +58,8 @@ func (c *changeOverCmd) Run(ctx context.Context) error {
 		Buyers: func(ctx context.Context) ([]auction.Slot, error) {
 			return changeover.Buyers(ctx, settings.Listen, settings.TLSCert != "")
 		},
+		Roster:         func() (*config.Roster, error) { return config.LoadRoster(settings.Roster) },
+		Note:           func(n policy.Note) error { return n.Save(settings.DataDir) },
 		SeesCheckpoint: func() bool { return datadir.HasCheckpoint(settings.DataDir, setup.Self.PeerKey[:]) },
 	}
 	return job.Run(ctx)

@@ -21,6 +21,7 @@ func (r *Relay) openTreasury() (err error) {
 		Dir: filepath.Join(r.setup.Relay.DataDir, stakebook.Folder), Self: self, Roster: r.home().Members(), Peers: r.calls, Group: &r.tables, Writable: r.store.Writable, Logger: r.log,
 	}, r.setup.Roster.Network(), r.policies.SetAdopted)
 	r.adopter = policy.NewAdopter(&r.policies, self, r.calls, r.transport.Mismatches, r.stakeBook, r.log)
+	r.adopter.Compared = policy.ReadNote(r.setup.Relay.DataDir)
 	r.waiver = policy.NewWaiver(self, r.simulator != nil, r.calls, func() *roster.Roster { return r.home().Members() })
 	r.treasury = &onchain.Treasury{
 		Accounts: onchain.NewAccounts(r.onChain, r.beacon, r.stakeBook, self, r.calls, r.log), Simulated: r.simulator != nil, PaymentCap: r.preferences.PaymentCap,

@@ -1,16 +1,14 @@
 package stake
 
 import (
-	"time"
+	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // A policy is the settings that decide money. Members approve it with a roster, and so it starts at that roster's first slot.
-// The rosters of releases up to v0.6.1 left it to each relay's file. Their voters adopt one policy, once, when the files match.
-
-// AwaitSilent is how long voters wait for a relay that has never shown its file. It is longer than a restart, and a dead member must not stop the stake for good.
-const AwaitSilent = 30 * time.Second
+// The rosters of releases up to v0.6.1 left it to each relay's file. Their voters adopt one policy, once, when every relay's file has been seen to match.
+// No wait stands in for seeing one. Members get past a relay that never returns by approving a roster.
 
 // InForce returns a slot's policy, given its roster's and the adopted one, either of which may be nil.
 // The relay's own file is the last resort, and backs no bid.
@@ -28,8 +26,14 @@ func InForce[Policy any](approved, adopted, file *Policy) (policy *Policy, agree
 type Poll struct {
 	// shown outlasts a silence, since a file that differed is not mended by stopping its relay.
 	shown map[roster.RelayID]string
-	// quorumSince is when a quorum had first shown its files.
-	quorumSince *time.Duration
+}
+
+// See notes the policy in a relay's file.
+func (p *Poll) See(id roster.RelayID, policy string) {
+	if p.shown == nil {
+		p.shown = map[roster.RelayID]string{}
+	}
+	p.shown[id] = policy
 }
 
 // Tally is where a poll stands.
@@ -41,26 +45,22 @@ type Tally struct {
 	Adopt bool
 }
 
-// Count takes in a round of answers from the relays that were asked.
-func (p *Poll) Count(now time.Duration, members *roster.Roster, asked []roster.RelayID, own string, answers map[roster.RelayID]string) Tally {
-	if p.shown == nil {
-		p.shown = map[roster.RelayID]string{}
-	}
+// Count takes in a round of answers.
+func (p *Poll) Count(members *roster.Roster, own string, answers map[roster.RelayID]string) Tally {
 	t := Tally{Differ: map[roster.RelayID]string{}}
-	for _, id := range asked {
-		if policy, answered := answers[id]; answered {
-			p.shown[id] = policy
-		}
-		if policy, known := p.shown[id]; !known {
-			t.Awaited = append(t.Awaited, id)
-		} else if policy != own {
-			t.Differ[id] = policy
+	for region := range members.Regions() {
+		for _, id := range slices.Concat(members.Voters(region), members.Followers(region)) {
+			if policy, answered := answers[id]; answered {
+				p.See(id, policy)
+			}
+			if policy, known := p.shown[id]; !known {
+				t.Awaited = append(t.Awaited, id)
+			} else if policy != own {
+				t.Differ[id] = policy
+			}
 		}
 	}
 	quorum := members.IsQuorum(func(id roster.RelayID) bool { _, answered := answers[id]; return answered })
-	if quorum && p.quorumSince == nil {
-		p.quorumSince = &now
-	}
-	t.Adopt = quorum && len(t.Differ) == 0 && (len(t.Awaited) == 0 || now-*p.quorumSince >= AwaitSilent)
+	t.Adopt = quorum && len(t.Differ) == 0 && len(t.Awaited) == 0
 	return t
 }

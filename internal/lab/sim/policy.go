@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/stake"
@@ -31,8 +30,6 @@ type policyWorld struct {
 	// chosen is what the table has, and approved the policy of a roster that takes over at approvedFrom.
 	chosen, approved *string
 	approvedFrom     int
-	// quorumAt is the first second in which a quorum could talk.
-	quorumAt int
 }
 
 type policyRelay struct {
@@ -42,8 +39,16 @@ type policyRelay struct {
 	poll    stake.Poll
 	// It is down until upAt, and cut off until healedAt.
 	upAt, healedAt int
-	// saw has the file that each relay last showed to this run.
-	saw map[roster.RelayID]string
+	// noted has the files that `tollgate change-over` found, and saw the one that this run last knew each relay to have.
+	noted, saw map[roster.RelayID]string
+}
+
+func (r *policyRelay) start() {
+	r.poll, r.saw = stake.Poll{}, map[roster.RelayID]string{}
+	for id, file := range r.noted {
+		r.poll.See(id, file)
+		r.saw[id] = file
+	}
 }
 
 func (w *world) runPolicy() {
@@ -54,7 +59,7 @@ func (w *world) runPolicy() {
 		for i := range voters + pick(w.dice, 0, 1) {
 			m := roster.Member{ID: roster.RelayID(len(members)), Region: region, Voter: i < voters} //nolint:gosec // a few
 			members = append(members, m)
-			s.relays = append(s.relays, &policyRelay{Member: m, file: "a", upAt: w.random.IntN(restartTime), saw: map[roster.RelayID]string{}})
+			s.relays = append(s.relays, &policyRelay{Member: m, file: "a", upAt: w.random.IntN(restartTime), noted: map[roster.RelayID]string{}})
 		}
 	}
 	var err error
@@ -63,6 +68,17 @@ func (w *world) runPolicy() {
 	}
 	odd, calm := pick(s.dice, s.relays...), s.chance(0.4)
 	odd.file, odd.upAt = pick(s.dice, "a", "b"), pick(s.dice, odd.upAt, odd.upAt, policySeconds)
+	// A relay that never follows is late, or has died since. If the command finds files that differ, its operator skips it.
+	var noted bool
+	for _, r := range s.relays {
+		if r.Voter && odd.file == "a" && s.chance(0.2) {
+			for _, peer := range s.relays {
+				r.noted[peer.ID] = peer.file
+			}
+			noted = noted || r.upAt < policySeconds
+		}
+		r.start()
+	}
 	for s.second = 1; s.second < policySeconds; s.second++ {
 		if !calm {
 			s.disturb()
@@ -71,10 +87,10 @@ func (w *world) runPolicy() {
 			s.tend(r)
 		}
 		s.checkPolicies()
-		if deadline := restartTime + 40; calm && s.second == deadline && (odd.file == "a" || odd.upAt > deadline) {
+		if deadline := restartTime + 40; calm && s.second == deadline && odd.file == "a" && (noted || odd.upAt < deadline) {
 			s.count("checked: files that match are adopted")
 			if s.chosen == nil {
-				s.violate(PolicyAdopted, "the files of all that run have matched for %d s, and no stake is bid", deadline)
+				s.violate(PolicyAdopted, "every file has been seen to match for %d s, and no stake is bid", deadline)
 			}
 		}
 	}
@@ -87,10 +103,10 @@ func (s *policyWorld) disturb() {
 	case 1:
 		r.healedAt = s.second + pick(s.dice, 5, 50)
 	case 2:
-		r.upAt, r.poll, r.saw = s.second+pick(s.dice, 1, 50), stake.Poll{}, map[roster.RelayID]string{}
-		if s.chance(0.3) {
-			r.adopted = nil // its disk is lost
+		if r.upAt = s.second + pick(s.dice, 1, 50); s.chance(0.3) {
+			r.adopted, r.noted = nil, nil // its disk is lost
 		}
+		r.start()
 	}
 }
 
@@ -101,25 +117,21 @@ func (s *policyWorld) reaches(from, to *policyRelay) bool {
 // tend is a round of ops/policy's Adopter.
 func (s *policyWorld) tend(r *policyRelay) {
 	quorum := s.members.IsQuorum(func(id roster.RelayID) bool { return s.reaches(r, s.relays[id]) })
-	if quorum && s.quorumAt == 0 {
-		s.quorumAt = s.second
-	}
 	if quorum && s.chance(0.7) {
 		r.adopted = s.chosen
 	}
 	if r.adopted != nil || !r.Voter || r.upAt > s.second {
 		return
 	}
-	var asked []roster.RelayID
 	answers := map[roster.RelayID]string{}
 	for _, peer := range s.relays {
-		if asked = append(asked, peer.ID); s.reaches(r, peer) {
+		if s.reaches(r, peer) {
 			shown, _ := stake.InForce(nil, peer.adopted, &peer.file)
 			answers[peer.ID], r.saw[peer.ID] = *shown, *shown
 		}
 	}
 	// An offer outlives a cut, so one that is made with no quorum may be chosen later.
-	if r.poll.Count(time.Duration(s.second)*time.Second, s.members, asked, r.file, answers).Adopt && s.chosen == nil {
+	if r.poll.Count(s.members, r.file, answers).Adopt && s.chosen == nil {
 		s.checkAdoption(r, quorum)
 		s.chosen = new(r.file)
 	}
@@ -134,8 +146,8 @@ func (s *policyWorld) checkAdoption(r *policyRelay, quorum bool) {
 		s.violate(FilesMatch, "relay %d adopted its file with no quorum", r.ID)
 	case differs >= 0:
 		s.violate(FilesMatch, "relay %d adopted its file, though relay %d last showed it another", r.ID, differs)
-	case len(r.saw) < len(s.relays) && s.second < s.quorumAt+restartTime:
-		s.violate(FilesMatch, "relay %d adopted its file before the others had had time to start", r.ID)
+	case len(r.saw) < len(s.relays):
+		s.violate(FilesMatch, "relay %d adopted its file though it had not seen every other", r.ID)
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +20,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/level"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/policy"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
@@ -58,6 +59,7 @@ type Peer struct {
 	Name     string `json:"name"`
 	Region   string `json:"region"`
 	Voter    bool   `json:"voter"`
+	Silent   bool   `json:"silent"`
 	Mismatch string `json:"mismatch"`
 	// Terms is nil unless they differ.
 	Terms map[string]string `json:"terms"`
@@ -96,18 +98,6 @@ func (s *Status) whyWait() error {
 	return fmt.Errorf("a voter runs neither release in %s: start it, or wait until its seat has moved", strings.Join(short, ", "))
 }
 
-// whyUnagreed fails while the relays' files differ on what decides money. New relays cannot see an old one's file, and do not wait for it.
-func (s *Status) whyUnagreed() error {
-	for _, p := range s.Peers {
-		for _, key := range slices.Concat(slices.Sorted(maps.Keys(s.Terms)), slices.Sorted(maps.Keys(p.Terms))) {
-			if p.Terms != nil && p.Terms[key] != s.Terms[key] && (key == "close_at" || strings.HasPrefix(key, "on_chain_builder.")) {
-				return fmt.Errorf("`%s` is %q here, but %q at %s: make it the same, as `tollgate status` says", key, s.Terms[key], p.Terms[key], p.Name)
-			}
-		}
-	}
-	return nil
-}
-
 // Job waits for one relay's moment.
 type Job struct {
 	Network *eth.Network
@@ -118,6 +108,9 @@ type Job struct {
 	Fetch func(context.Context) (Status, error)
 	// Buyers lists the slots whose proposers the relay would serve.
 	Buyers func(context.Context) ([]auction.Slot, error)
+	// Roster reads the relay's file as it is now, and Note leaves word for the new relay.
+	Roster func() (*config.Roster, error)
+	Note   func(policy.Note) error
 	// SeesCheckpoint reports whether a relay that started where this command runs would find the old one's.
 	SeesCheckpoint func() bool
 	Out            io.Writer
@@ -156,7 +149,11 @@ func (j *Job) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	slot := max(j.Slot, j.firstSlot(&s))
+	file, err := j.Roster()
+	if err != nil {
+		return err
+	}
+	slot := max(j.Slot, j.firstSlot(&s, lookAhead+rollCallTime(file)))
 	if j.Slot != 0 && slot != j.Slot {
 		fmt.Fprintf(j.Out, "It is too late for slot %d. That does no harm.\n", j.Slot)
 	}
@@ -164,14 +161,17 @@ func (j *Job) Run(ctx context.Context) error {
 	if err := s.whyWait(); err != nil {
 		fmt.Fprintf(j.Out, "Before then, mend this: %v.\n", err)
 	}
+	if silent := s.silent(); len(silent) > 0 {
+		fmt.Fprintf(j.Out, "Before then, start or remove %s. The new relays bid no stake until they have seen every relay's roster file.\n", strings.Join(silent, ", "))
+	}
 	if s.Voter && !j.SeesCheckpoint() {
 		fmt.Fprintf(j.Out, "Before then, mend this: %v.\n", errNoCheckpoint)
 	}
-	for ; wait.For(ctx, time.Until(j.moment(slot, &s))-lookAhead); slot = max(slot+1, j.firstSlot(&s)) {
+	for ; wait.For(ctx, time.Until(j.moment(slot, &s))-lookAhead); slot = max(slot+1, j.firstSlot(&s, lookAhead)) {
 		if s, err = j.look(ctx); err != nil {
 			return err
 		}
-		if err := cmp.Or(s.whyWait(), j.whyExposed(ctx, slot, &s)); err != nil {
+		if err := cmp.Or(s.whyWait(), j.whyExposed(ctx, slot, &s), j.note(&s)); err != nil {
 			fmt.Fprintf(j.Out, "Not after slot %d, since %v.\n", slot, err)
 		} else if moment := j.moment(slot, &s); wait.For(ctx, time.Until(moment)) && time.Since(moment) <= tolerance {
 			fmt.Fprintf(j.Out, "Restart %s on the new release now, so that it stops half way through slot %d.\n", s.Name, slot)
@@ -199,10 +199,10 @@ func (j *Job) moment(slot auction.Slot, s *Status) time.Time {
 	return j.Network.SlotStart(slot).Add(j.Network.SlotDuration/2 - j.Drain + s.ClockAhead.Duration())
 }
 
-// firstSlot returns the first whose moment can still be met.
-func (j *Job) firstSlot(s *Status) auction.Slot {
+// firstSlot returns the first whose moment is some time away.
+func (j *Job) firstSlot(s *Status, notice time.Duration) auction.Slot {
 	slot := j.Network.SlotAt(time.Now().Add(j.Drain - s.ClockAhead.Duration()))
-	for time.Until(j.moment(slot, s)) < lookAhead {
+	for time.Until(j.moment(slot, s)) < notice {
 		slot++
 	}
 	return slot

@@ -15,6 +15,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/level"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/policy"
 )
 
 const slotTime = 12 * time.Second
@@ -39,6 +42,7 @@ func stopsAt(t *testing.T, slot auction.Slot, drain time.Duration, says func(sin
 			Network: &eth.Network{GenesisTime: began.Add(-100 * slotTime), SlotDuration: slotTime}, Slot: slot, Drain: drain, Out: io.Discard,
 			Fetch:  func(context.Context) (Status, error) { return says(time.Since(began)) },
 			Buyers: func(context.Context) ([]auction.Slot, error) { return nil, nil }, SeesCheckpoint: func() bool { return true },
+			Roster: func() (*config.Roster, error) { return &config.Roster{}, nil }, Note: func(policy.Note) error { return nil },
 		}
 		for _, edit := range edits {
 			edit(&job)
@@ -97,6 +101,32 @@ func TestNoRelayStopsWhileTheFilesDifferOnMoney(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, want, at, key)
 	}
+}
+
+func TestAVoterNotesJustTheRelaysWhoseFilesItSaw(t *testing.T) {
+	dir, s, file := t.TempDir(), oldRelay(1, 1, 1), &config.Roster{}
+	for id := range roster.RelayID(20) {
+		file.Relays = append(file.Relays, config.Member{ID: id, Name: string(rune('a' + id))})
+	}
+	s.Voter, s.Peers = true, []Peer{{Name: "b", Terms: map[string]string{"retention": "1h"}}}
+	for _, m := range file.Relays[3:] {
+		s.Peers = append(s.Peers, Peer{Name: m.Name})
+	}
+	run := func(dir string) (time.Duration, error) {
+		return stopsAt(t, 100, time.Second, func(time.Duration) (Status, error) { return s, nil }, func(j *Job) {
+			j.Roster, j.Note = func() (*config.Roster, error) { return file, nil }, func(n policy.Note) error { return n.Save(dir) }
+		})
+	}
+	at, err := run(dir)
+	require.NoError(t, err)
+	require.Equal(t, 18*time.Second, at, "a roll call of 20 relays takes 6 s")
+	require.Equal(t, policy.Note{Policy: file.Policy().Text(), Relays: []roster.RelayID{0, 1, 2}}, policy.ReadNote(dir))
+
+	_, err = run(dir + "/missing")
+	require.ErrorContains(t, err, "interrupted", "it waits while it can leave no note")
+	file.RequireSimulator = true
+	_, err = run(dir)
+	require.ErrorContains(t, err, "interrupted", "and while the file is not what the relay has shown")
 }
 
 func TestAMomentThatIsMissedIsNotUsed(t *testing.T) {

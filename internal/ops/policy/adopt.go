@@ -33,6 +33,9 @@ type Table interface {
 
 // Adopter brings a network whose roster covers no policy to one.
 type Adopter struct {
+	// Compared must be set before Run, if there is a note.
+	Compared Note
+
 	keeper *Keeper
 	self   roster.RelayID
 	table  Table
@@ -44,7 +47,7 @@ type Adopter struct {
 
 // NewAdopter also shows this relay's file to its peers.
 func NewAdopter(k *Keeper, self roster.RelayID, peers rpc.Peers, mismatches func() map[roster.RelayID]transport.Mismatch, table Table, log *slog.Logger) *Adopter {
-	return &Adopter{k, self, table, survey.New(peers, self, "policy.file", func(context.Context, struct{}) string {
+	return &Adopter{Note{}, k, self, table, survey.New(peers, self, "policy.file", func(context.Context, struct{}) string {
 		own, _ := k.In(directory.LastSlot)
 		return own.Text()
 	}), log, mismatches}
@@ -53,10 +56,12 @@ func NewAdopter(k *Keeper, self roster.RelayID, peers rpc.Peers, mismatches func
 // Run returns once the newest roster has an agreed policy, as every later one then has.
 func (a *Adopter) Run(ctx context.Context) {
 	var poll stake.Poll
-	started := time.Now()
+	for _, id := range a.Compared.Relays {
+		poll.See(id, a.Compared.Policy)
+	}
 	for pause := firstPause; !a.isDone(); pause = min(2*pause, lastPause) {
 		if newest, inHand := a.keeper.Rosters().PolicyIn(directory.LastSlot); inHand {
-			a.round(ctx, &poll, newest.Roster, started)
+			a.round(ctx, &poll, newest.Roster)
 		}
 		if !wait.For(ctx, pause) {
 			return
@@ -72,7 +77,7 @@ func (a *Adopter) isDone() bool {
 	return agreed
 }
 
-func (a *Adopter) round(ctx context.Context, poll *stake.Poll, newest *config.Roster, started time.Time) {
+func (a *Adopter) round(ctx context.Context, poll *stake.Poll, newest *config.Roster) {
 	briefly := func(call func(context.Context) error) error {
 		ctx, cancel := context.WithTimeout(ctx, survey.Patience)
 		defer cancel()
@@ -83,25 +88,26 @@ func (a *Adopter) round(ctx context.Context, poll *stake.Poll, newest *config.Ro
 	}
 	// Two followers have no session.
 	votes := newest.Members().Votes(a.self)
-	// A relay that has yet to change over sells nothing beside a new quorum, and its late operator must not stop the stake.
-	// `tollgate change-over` has compared its file already.
+	// A relay that has yet to change over cannot answer, and would only hold up the round.
 	failing := a.mismatches()
 	relays := slices.DeleteFunc(slices.Clone(newest.Relays), func(m config.Member) bool {
 		return !votes && !m.Voter || failing[m.ID].Theirs < failing[m.ID].Ours
 	})
-	var asked []roster.RelayID
 	answers, names := map[roster.RelayID]string{}, map[roster.RelayID]string{}
+	for _, m := range newest.Relays {
+		names[m.ID] = m.Name
+	}
 	for i, reply := range a.files.Ask(ctx, survey.Patience, relays, struct{}{}) {
-		id := relays[i].ID
-		if asked, names[id] = append(asked, id), reply.Relay; reply.Answer != nil {
-			answers[id] = *reply.Answer
+		if reply.Answer != nil {
+			answers[relays[i].ID] = *reply.Answer
 		}
 	}
 	own, _ := a.keeper.In(directory.LastSlot)
-	tally := poll.Count(time.Since(started), newest.Members(), asked, own.Text(), answers)
+	tally := poll.Count(newest.Members(), own.Text(), answers)
 	if tally.Adopt && votes && briefly(func(ctx context.Context) error { return a.table.AdoptPolicy(ctx, own.Text()) }) == nil {
 		return
 	}
+	tally.Awaited = slices.DeleteFunc(tally.Awaited, func(id roster.RelayID) bool { return !votes && !newest.Members().Votes(id) })
 	a.keeper.waiting.Store(new(describe(tally, own, names)))
 }
 
@@ -130,7 +136,7 @@ func describe(tally stake.Tally, own *config.Policy, names map[roster.RelayID]st
 	case len(differences) > 0:
 		return "the relays' roster files differ: " + strings.Join(differences, "; ")
 	case len(tally.Awaited) > 0:
-		return fmt.Sprintf("the voters wait to compare roster files with %s, for up to %v once a quorum runs", list(tally.Awaited), stake.AwaitSilent)
+		return fmt.Sprintf("the voters wait to compare roster files with %s, which must run this release or be removed by `tollgate roster next`", list(tally.Awaited))
 	}
 	return "the voters have yet to agree that every relay's roster file is the same"
 }
