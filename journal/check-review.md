@@ -894,3 +894,7 @@ These await a second reader.
 - `policy-files-match` now fails any adoption over an unseen file, where it allowed one after 20 s. `policy-adopted` demands an adoption beside a dead relay only if the command had seen its file.
 - The two mutants of the 30 s wait gave way to two of the new rule. Two others follow their moved lines. J2's test has lost its clock, with the rule's.
 - `TestNewRelaysDeliverAHeaderThatOldOnesServed` starts the command before the header is served, since the command now watches a roll call first. It checks that the header still comes before the stop.
+
+## Skipped pieces arrive (awaiting a second reader)
+
+`TestPiecesAreHandedOverAsTheyArrive` demanded that a stream's skipped pieces are not handed over. A delta is now expanded while it arrives, which needs their names. The test demands each name, in order and with no data.

@@ -94,8 +94,8 @@ type Offer struct {
 	// Throttle paces the check of the signature. It is nil if Authenticated.
 	Throttle web.Throttle
 	// Fetch reads the payload, or a delta of it, from the sender. Every piece's name is its hash.
-	// Unless arrived is nil, Fetch gives it each piece that is sent, as soon as it has been
-	// hashed and in any order. It leaves out those that a stream skips, and some of a JSON body's.
+	// Unless arrived is nil, Fetch gives it each piece as soon as it has been hashed. A stream's come in order, and
+	// those that it skips have no data. A whole body's come in any order, and some of a JSON body's not at all.
 	Fetch func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error)
 	// Unasked is set if the sender sends the payload whether or not it is wanted.
 	Unasked bool

@@ -318,5 +318,9 @@ func TestPiecesAreHandedOverAsTheyArrive(t *testing.T) {
 	client.requireAnswer(t, builder.Saved, bid)
 	requireArrival(bid.Payload...)
 	client.requireAnswer(t, builder.Saved, bid)
-	require.Empty(t, arrived, "skipped pieces do not arrive")
+	for _, want := range bid.Payload {
+		skipped := <-arrived
+		require.True(t, skipped.Data == nil && want.AnswersTo(skipped.Name), "a skipped piece arrives as its name")
+	}
+	require.Empty(t, arrived)
 }

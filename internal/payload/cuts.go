@@ -5,33 +5,29 @@ import "encoding/binary"
 // A cut takes one whole piece from a delta's sources. It is twice the piece's length, plus one if a place follows.
 // With no place, it starts where the last ended. A cut of 0 takes the next of the delta's own pieces.
 
-// cut gives out the pieces that follow the list, with which so many have been made.
-func (d Delta) cut(made int, add func(Piece)) (ok bool) {
-	rest, place, room := d.Rest[1:], 0, d.CutBytes
+// cut gives out what each cut takes, which is nil for one of 0.
+func (d Delta) cut(add func(data []byte)) (ok bool) {
+	place, room, made := 0, d.CutBytes, d.listPieces()
 	for _, piece := range d.Cuts {
 		for cuts := piece.Data; len(cuts) > 0; made++ {
 			cut, n := binary.Uvarint(cuts)
-			if n <= 0 || cut/2 > uint64(room) || cut == 0 && len(rest) == 0 || made >= MaxPieces {
+			if n <= 0 || cut/2 > uint64(room) || made >= MaxPieces {
 				return false
 			}
 			if cuts = cuts[n:]; cut == 0 {
-				add(rest[0])
-				rest = rest[1:]
+				add(nil)
 				continue
 			}
 			if cut%2 == 1 {
 				place, cuts = readPlace(cuts)
 			}
-			data := d.Sources.bytesAt(place, int(cut/2))
-			if len(data) == 0 {
+			source, size := d.Sources.from(place), int(cut/2)
+			if size == 0 || size > len(source) {
 				return false
 			}
-			add(NewPiece(data))
-			place, room = place+len(data), room-len(data)
+			add(source[:size:size])
+			place, room = place+size, room-size
 		}
-	}
-	for _, piece := range rest {
-		add(piece)
 	}
 	return room == 0
 }

@@ -2,12 +2,9 @@ package payload
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
-
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 // A delta stands for a payload that mostly repeats earlier ones, or that has many small pieces. Its pieces are:
@@ -71,20 +68,26 @@ func (p Payload) IsDelta() bool {
 	return len(p) > 0 && len(p[0].Data) == headBytes && bytes.HasPrefix(p[0].Data, []byte(deltaMark))
 }
 
+// FrontPieces returns how many pieces come before the rest, in a delta that starts as p does. It is 0 for any other payload.
+func (p Payload) FrontPieces() int {
+	if !p.IsDelta() {
+		return 0
+	}
+	return 1 + p.headNumber(2) + p.headNumber(3) + p.headNumber(4)
+}
+
+func (p Payload) headNumber(i int) int {
+	return int(min(binary.LittleEndian.Uint32(p[0].Data[len(deltaMark)+4*i:]), MaxBytes))
+}
+
 // Delta sorts the pieces of a delta. It fails for any other payload.
 func (p Payload) Delta() (d Delta, ok bool) {
-	if !p.IsDelta() {
+	rest := p.FrontPieces()
+	if rest == 0 || rest >= len(p) {
 		return d, false
 	}
-	head, rest := p[0].Data[len(deltaMark):], p[1:]
-	number := func(i int) int { return int(min(binary.LittleEndian.Uint32(head[4*i:]), MaxBytes)) }
-	cuts := number(2)
-	sources := cuts + number(3)
-	own := sources + number(4)
-	if own >= len(rest) {
-		return d, false
-	}
-	d = Delta{ListBytes: number(0), CutBytes: number(1), Steps: rest[:cuts], Cuts: rest[cuts:sources], Sources: rest[sources:own], Rest: rest[own:]}
+	cuts, sources := 1+p.headNumber(2), rest-p.headNumber(4)
+	d = Delta{ListBytes: p.headNumber(0), CutBytes: p.headNumber(1), Steps: p[1:cuts], Cuts: p[cuts:sources], Sources: p[sources:rest], Rest: p[rest:]}
 	return d, d.WithinLimits() && !d.Rest.IsDelta()
 }
 
@@ -99,52 +102,13 @@ func (p Payload) Frame() []byte {
 	return p[0].Data
 }
 
-// Expand returns the payload that a delta stands for, and any other as it is.
-func (p Payload) Expand() (Payload, error) {
-	if !p.IsDelta() {
-		return p, nil
-	}
-	d, ok := p.Delta()
-	made := make(Payload, 0, min(len(d.Rest)+d.ListBytes/RunBytes+1+d.Cuts.Size()/2, MaxPieces))
-	add := func(piece Piece) { made = append(made, piece) }
-	if !ok || !d.expand(add, func(run []byte) { add(NewPiece(bytes.Clone(run))) }) {
-		return nil, ErrBadDelta
-	}
-	return made, nil
-}
-
-// deltaRoot keeps nothing that it makes. A malformed delta has the root of its own pieces, which is no valid bid's.
-func (p Payload) deltaRoot() auction.Hash {
-	names, name := sha256.New(), new(auction.Hash)
-	add := func(piece Piece) {
-		*name = piece.Name
-		names.Write(name[:])
-	}
-	if d, ok := p.Delta(); !ok || !d.expand(add, func(run []byte) { add(NewPiece(run)) }) {
-		return p.RootOfNames()
-	}
-	return auction.Hash(names.Sum(nil))
-}
-
-// expand gives out the payload's pieces in order. Each of the list's runs overwrites the last.
-func (d Delta) expand(add func(Piece), addRun func([]byte)) (ok bool) {
-	e := expansion{sources: d.Sources, left: d.ListBytes, addRun: addRun, run: make([]byte, 0, min(d.ListBytes, RunBytes))}
-	add(d.Rest[0])
-	for _, steps := range d.Steps {
-		if !e.follow(steps.Data) {
-			return false
-		}
-	}
-	return e.left == 0 && d.cut(1+(d.ListBytes+RunBytes-1)/RunBytes, add)
-}
-
-// bytesAt returns some bytes of one source, or nil if it does not have them all.
-func (p Payload) bytesAt(place, length int) []byte {
-	from := place % RunBytes
-	if place < 0 || place/RunBytes >= len(p) || from+length > len(p[place/RunBytes].Data) {
+// from returns the bytes of one source from a place on, or nil.
+func (p Payload) from(place int) []byte {
+	source, offset := uint(place)/RunBytes, uint(place)%RunBytes //nolint:gosec // a place below 0 is past every source
+	if source >= uint(len(p)) || offset > uint(len(p[source].Data)) {
 		return nil
 	}
-	return p[place/RunBytes].Data[from : from+length : from+length]
+	return p[source].Data[offset:]
 }
 
 // readPlace returns -1 if b is too short.
@@ -157,60 +121,6 @@ func readPlace(b []byte) (place int, rest []byte) {
 
 func appendPlace(b []byte, place int) []byte {
 	return append(b, byte(place), byte(place>>8), byte(place>>16))
-}
-
-// expansion is a list that is being made.
-type expansion struct {
-	sources Payload
-	addRun  func([]byte)
-	run     []byte
-	// left is how many bytes are still to come, and place is where the last copy ended.
-	left, place int
-}
-
-func (e *expansion) follow(steps []byte) (ok bool) {
-	for len(steps) > 0 {
-		first, n := binary.Uvarint(steps)
-		if n <= 0 {
-			return false
-		}
-		length, m := binary.Uvarint(steps[n:])
-		if m <= 0 || length > RunBytes || first>>moveBits > uint64(len(steps)-n-m) {
-			return false
-		}
-		own, move := steps[n+m:][:first>>moveBits], int(first%(1<<moveBits))
-		steps, e.place = steps[n+m+len(own):], e.place+len(own)+move-maxDrift
-		if move == jump {
-			if e.place, steps = readPlace(steps); e.place < 0 {
-				return false
-			}
-		}
-		if !e.write(own) || length > 0 && !e.copy(int(length)) {
-			return false
-		}
-	}
-	return true
-}
-
-func (e *expansion) copy(length int) (ok bool) {
-	data := e.sources.bytesAt(e.place, length)
-	e.place += length
-	return data != nil && e.write(data)
-}
-
-func (e *expansion) write(data []byte) (ok bool) {
-	if len(data) > e.left {
-		return false
-	}
-	for len(data) > 0 {
-		n := min(len(data), RunBytes-len(e.run))
-		e.run, e.left, data = append(e.run, data[:n]...), e.left-n, data[n:]
-		if len(e.run) == RunBytes || e.left == 0 {
-			e.addRun(e.run)
-			e.run = e.run[:0]
-		}
-	}
-	return true
 }
 
 // StepWriter writes a delta's steps. The zero value is ready.

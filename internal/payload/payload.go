@@ -5,6 +5,7 @@ package payload
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"hash"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -53,13 +54,32 @@ func (p Payload) Root() auction.Hash {
 }
 
 // RootOfNames commits to the pieces as they are, even a delta's.
-func (p Payload) RootOfNames() (root auction.Hash) {
-	h := sha256.New()
+func (p Payload) RootOfNames() auction.Hash {
+	names := newRootHasher()
 	for i := range p {
-		h.Write(p[i].Name[:])
+		names.add(p[i].Name)
 	}
-	h.Sum(root[:0])
-	return root
+	return names.root()
+}
+
+// rootHasher gathers names, since a write of one costs more than its hashing.
+type rootHasher struct {
+	hash.Hash
+	names []byte
+}
+
+func newRootHasher() rootHasher { return rootHasher{sha256.New(), make([]byte, 0, 32*sha256.Size)} }
+
+func (h *rootHasher) add(name auction.Hash) {
+	if h.names = append(h.names, name[:]...); len(h.names) == cap(h.names) {
+		h.Write(h.names)
+		h.names = h.names[:0]
+	}
+}
+
+func (h *rootHasher) root() auction.Hash {
+	h.Write(h.names)
+	return auction.Hash(h.Sum(h.names[:0]))
 }
 
 // Size returns the number of bytes in all pieces.

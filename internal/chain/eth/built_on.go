@@ -21,7 +21,7 @@ func (v *Validator) BuiltOn(trace SignedTrace, p payload.Payload, announced []*A
 	if err != nil {
 		return 0
 	}
-	digest, err := v.digest(fork, trace.Slot, b)
+	digest, err := v.digest(fork, trace.Slot, p, b)
 	if err != nil {
 		return 0
 	}

@@ -41,14 +41,14 @@ func newTransactionChecker() *transactionChecker {
 	return &transactionChecker{known: newMemo[transactionFacts](rememberedTransactions)}
 }
 
-// CheckTransactions decodes and hashes transactions, so that a bid which has them need not.
+// CheckTransactions decodes and hashes transactions, so that a bid which has them need not. It takes one core.
 func (v *Validator) CheckTransactions(slot auction.Slot, transactions []payload.Piece) error {
-	_, err := v.transactions.facts(slot, transactions, !v.network.InGloas(slot))
+	_, err := v.transactions.facts(slot, transactions, !v.network.InGloas(slot), examine)
 	return err
 }
 
 func (c *transactionChecker) digest(slot auction.Slot, transactions []payload.Piece, withSSZ bool) (*transactionsDigest, error) {
-	all, err := c.facts(slot, transactions, withSSZ)
+	all, err := c.facts(slot, transactions, withSSZ, examineAll)
 	if err != nil {
 		return nil, err
 	}
@@ -68,8 +68,11 @@ func (c *transactionChecker) digest(slot auction.Slot, transactions []payload.Pi
 	return &digest, nil
 }
 
-// facts recalls what it can, and spreads the rest over the cores.
-func (c *transactionChecker) facts(slot auction.Slot, transactions []payload.Piece, withSSZ bool) ([]transactionFacts, error) {
+// examiner is examine or examineAll.
+type examiner func(transactions []payload.Piece, positions []int, facts []transactionFacts, withSSZ bool) error
+
+// facts recalls what it can, and has the rest examined.
+func (c *transactionChecker) facts(slot auction.Slot, transactions []payload.Piece, withSSZ bool, examine examiner) ([]transactionFacts, error) {
 	all := make([]transactionFacts, len(transactions))
 	var unknown []int
 	for i, transaction := range transactions {
@@ -78,13 +81,7 @@ func (c *transactionChecker) facts(slot auction.Slot, transactions []payload.Pie
 			unknown = append(unknown, i)
 		}
 	}
-	var group errgroup.Group
-	group.SetLimit(cores.Count())
-	tasks := max(len(unknown)/transactionsPerTask, min(len(unknown)/4, cores.Count()), 1)
-	for task := range slices.Chunk(unknown, len(unknown)/tasks+1) {
-		group.Go(guard.Func(func() error { return examine(transactions, task, all, withSSZ) }))
-	}
-	if err := group.Wait(); err != nil {
+	if err := examine(transactions, unknown, all, withSSZ); err != nil {
 		return nil, err
 	}
 	for _, i := range unknown {
@@ -94,6 +91,17 @@ func (c *transactionChecker) facts(slot auction.Slot, transactions []payload.Pie
 		}
 	}
 	return all, nil
+}
+
+// examineAll spreads the work over the cores.
+func examineAll(transactions []payload.Piece, positions []int, facts []transactionFacts, withSSZ bool) error {
+	var group errgroup.Group
+	group.SetLimit(cores.Count())
+	tasks := max(len(positions)/transactionsPerTask, min(len(positions)/4, cores.Count()), 1)
+	for task := range slices.Chunk(positions, len(positions)/tasks+1) {
+		group.Go(guard.Func(func() error { return examine(transactions, task, facts, withSSZ) }))
+	}
+	return group.Wait()
 }
 
 // examine fills in the facts of the transactions at some positions.

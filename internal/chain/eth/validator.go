@@ -26,11 +26,13 @@ type Validator struct {
 	network      *Network
 	transactions *transactionChecker
 	blobs        *blobChecker
+	// lists has the hashes that a HeadStart has begun, by the root of each access list's runs.
+	lists *memo[func() auction.Hash]
 }
 
 // NewValidator returns a Validator for one network.
 func NewValidator(network *Network) *Validator {
-	v := &Validator{VerifyBlob: kzg.Verify, network: network, transactions: newTransactionChecker()}
+	v := &Validator{VerifyBlob: kzg.Verify, network: network, transactions: newTransactionChecker(), lists: newMemo[func() auction.Hash](rememberedLists)}
 	v.blobs = newBlobChecker(v.verifyBlob)
 	return v
 }
@@ -84,7 +86,7 @@ func (v *Validator) Summarise(trace SignedTrace, p payload.Payload, attributes *
 	if limit := v.network.MaxBlobs(trace.Slot); len(b.Blobs) > limit {
 		return nil, nil, auction.Refuse(auction.BadPayload, "block has %d blobs, over the limit of %d", len(b.Blobs), limit)
 	}
-	digest, err := v.digest(fork, trace.Slot, b)
+	digest, err := v.digest(fork, trace.Slot, p, b)
 	if err != nil {
 		return nil, nil, err
 	}

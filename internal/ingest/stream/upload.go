@@ -25,6 +25,9 @@ const ChunkBytes = 64 << 10
 // readAheadBytes spares small pieces a read each. Large ones bypass it.
 const readAheadBytes = 16 << 10
 
+// usualPieces is as many as a count alone is given room for.
+const usualPieces = 2048
+
 // WriteUpload encodes pieces in writes of at most ChunkBytes, naming those that
 // skip picks in place of sending them.
 func WriteUpload(w io.Writer, pieces payload.Payload, skip func(name auction.Hash) bool) error {
@@ -102,8 +105,11 @@ func (c *chunker) flush() error {
 
 // ReadUpload decodes an upload and hashes the pieces in it. Skipped pieces have
 // nil Data, and a name that may be cut to half. An upload past the limits gets an *auction.Refusal.
-// arrived, unless nil, is given each piece that was sent as soon as it has been read.
+// arrived, unless nil, is given each piece as soon as it has been read, even one that is skipped.
 func ReadUpload(from io.Reader, arrived func(payload.Piece)) (pieces payload.Payload, err error) {
+	if arrived == nil {
+		arrived = func(payload.Piece) {}
+	}
 	r := bufio.NewReaderSize(from, readAheadBytes)
 	count, err := readNumber(r)
 	if err != nil {
@@ -112,14 +118,14 @@ func ReadUpload(from io.Reader, arrived func(payload.Piece)) (pieces payload.Pay
 	if count > payload.MaxPieces {
 		return nil, auction.Refuse(auction.TooLarge, "upload has %d pieces, the limit is %d", count, payload.MaxPieces)
 	}
-	room := payload.MaxBytes
+	room, pieces := payload.MaxBytes, make(payload.Payload, 0, min(count, usualPieces))
 	for len(pieces) < int(count) {
 		size, err := readNumber(r)
 		if err != nil {
 			return nil, err
 		}
 		if size > skippedRun && size-skippedRun <= count-uint32(len(pieces)) {
-			if pieces, err = readRun(r, pieces, size-skippedRun); err != nil {
+			if pieces, err = readRun(r, pieces, size-skippedRun, arrived); err != nil {
 				return nil, err
 			}
 			continue
@@ -128,16 +134,14 @@ func ReadUpload(from io.Reader, arrived func(payload.Piece)) (pieces payload.Pay
 		if err != nil {
 			return nil, err
 		}
-		if piece.Data != nil && arrived != nil {
-			arrived(piece)
-		}
+		arrived(piece)
 		room -= len(piece.Data)
 		pieces = append(pieces, piece)
 	}
 	return pieces, nil
 }
 
-func readRun(r *bufio.Reader, pieces payload.Payload, count uint32) (payload.Payload, error) {
+func readRun(r *bufio.Reader, pieces payload.Payload, count uint32, arrived func(payload.Piece)) (payload.Payload, error) {
 	for range count {
 		half, err := next(r, halfName)
 		if err != nil {
@@ -145,6 +149,7 @@ func readRun(r *bufio.Reader, pieces payload.Payload, count uint32) (payload.Pay
 		}
 		var piece payload.Piece
 		copy(piece.Name[:], half)
+		arrived(piece)
 		pieces = append(pieces, piece)
 	}
 	return pieces, nil

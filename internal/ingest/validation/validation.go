@@ -15,7 +15,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
-	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
@@ -100,9 +99,14 @@ func (p *Pipeline) run(ctx context.Context, job Job) (upload replication.Upload,
 	ahead, private := p.newCutThrough(job, fork, listed), p.newPrivacy(job.Offer, fork)
 	defer ahead.release()
 	defer ahead.checks.Wait()
+	early := p.newHeadStart(job, listed)
 	carried, rest, err := p.fetch(ctx, job, func(piece payload.Piece) {
-		work += pieceCost + time.Duration(len(piece.Data))*byteCost
-		ahead.take(private.own(piece))
+		if piece.Data != nil {
+			work += pieceCost + time.Duration(len(piece.Data))*byteCost
+			piece = private.own(piece)
+			ahead.take(piece)
+		}
+		early.take(piece)
 	})
 	defer rest.abandon()
 	if err != nil {
@@ -113,7 +117,7 @@ func (p *Pipeline) run(ctx context.Context, job Job) (upload replication.Upload,
 	upload.Pieces = len(carried)
 
 	started := time.Now()
-	pieces, err := expand(carried)
+	pieces, err := early.finish(carried)
 	if err != nil {
 		return upload, work + payload.MaxMade*byteCost, err
 	}
@@ -233,18 +237,6 @@ func (job Job) pledge(ctx context.Context, upload replication.Upload, checks ...
 	if job.Launched && upload.Secured && !slices.ContainsFunc(checks, func(check func() error) bool { return check() != nil }) && ctx.Err() == nil {
 		job.Pledged(upload)
 	}
-}
-
-// expand returns the payload that an upload is, or stands for.
-func expand(uploaded payload.Payload) (payload.Payload, error) {
-	if !uploaded.IsDelta() {
-		return uploaded, nil
-	}
-	pieces, err := uploaded.Expand()
-	if err != nil {
-		return nil, auction.Refuse(auction.BadPayload, "%v", err)
-	}
-	return pieces, submission.CheckSize(pieces)
 }
 
 // checkingCost is what a payload's quick checks took, but no more than they could have needed. The relay may
