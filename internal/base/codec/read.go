@@ -84,6 +84,14 @@ func (r *reader) fields(fields []field, v reflect.Value) {
 // slice leaves an empty slice nil. It grows only as items turn up, so a false count costs little memory.
 func (r *reader) slice(item *form, v reflect.Value) {
 	count := r.count()
+	if item.shape == byteArrayShape {
+		if data := r.take(count * v.Type().Elem().Len()); r.err == nil {
+			v.Grow(count)
+			v.SetLen(count)
+			copy(bytesOfArrays(v), data)
+		}
+		return
+	}
 	v.Grow(min(count, trustedItems))
 	for i := 0; i < count && r.err == nil; i++ {
 		v.Grow(1)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"reflect"
 	"slices"
+	"unsafe"
 )
 
 // write appends v, which must be addressable.
@@ -24,6 +25,9 @@ func (f *form) write(dst []byte, v reflect.Value, union *Union) []byte {
 	case arrayShape:
 		return f.writeItems(dst, v, union)
 	case sliceShape:
+		if f.item.shape == byteArrayShape {
+			return append(appendCount(dst, v), bytesOfArrays(v)...)
+		}
 		return f.writeItems(appendCount(dst, v), v, union)
 	case pointerShape:
 		if dst = appendBool(dst, !v.IsNil()); v.IsNil() {
@@ -57,6 +61,11 @@ func (f *form) writeStruct(dst []byte, v reflect.Value, union *Union) []byte {
 		dst = slices.Insert(dst, start+1, size[1:width]...)
 	}
 	return dst
+}
+
+// bytesOfArrays returns the memory of a slice of byte arrays, such as a manifest's thousand keys.
+func bytesOfArrays(list reflect.Value) []byte {
+	return unsafe.Slice((*byte)(list.UnsafePointer()), list.Len()*list.Type().Elem().Len()) //nolint:gosec // they lie end to end
 }
 
 func appendCount(dst []byte, list reflect.Value) []byte {

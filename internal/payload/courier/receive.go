@@ -30,8 +30,7 @@ type assembly struct {
 	ref   *auction.Ref
 	keys  []Key
 	watch watch
-	// done must not keep the list.
-	done func(payload.Payload)
+	done  func([]*record)
 	// advanced is when a piece last came, and askAt when to ask for the rest.
 	advanced, askAt time.Duration
 	asked           bool
@@ -48,7 +47,7 @@ func (c *Courier) Receive(now time.Duration, from roster.RelayID, m *Message) {
 	c.forward(head, *m.Chunk, m.Chunk.Route.Next(c.self))
 	if manifest := m.Chunk.Manifest; manifest != nil {
 		c.begin(now, &assembly{origin: manifest.Origin, head: head, ref: new(manifest.Bid.Ref()), keys: manifest.Pieces, askAt: now + Grace,
-			done: func(p payload.Payload) { c.complete(manifest, p) }})
+			done: func(pieces []*record) { c.complete(manifest, pieces) }})
 	}
 	c.assemble(now)
 }
@@ -56,7 +55,7 @@ func (c *Courier) Receive(now time.Duration, from roster.RelayID, m *Message) {
 // Await has done told of a piece once it is here, unless it never comes. Unless it is on its way, origin is asked for it at once.
 func (c *Courier) Await(now time.Duration, slot auction.Slot, name auction.Hash, origin roster.RelayID, onItsWay bool, done func(payload.Piece)) {
 	a := &assembly{origin: origin, head: Message{Slot: slot, Urgency: transport.Normal}, keys: []Key{KeyOf(name)}, askAt: now,
-		done: func(p payload.Payload) { done(p[0]) }}
+		done: func(pieces []*record) { done(pieces[0].Piece) }}
 	if onItsWay {
 		a.askAt += Grace
 	}
@@ -91,28 +90,27 @@ func (c *Courier) assemble(now time.Duration) {
 			return false
 		}
 		var missing []slotKey
-		p := slices.Grow(c.gathering, len(a.keys))[:len(a.keys)]
-		defer func() { clear(p); c.gathering = p[:0] }()
-		for i, r := range c.findAll(a.head.Slot, a.keys) {
-			if r.here() {
-				p[i] = r.Piece
-			} else {
+		pieces := c.findAll(a.head.Slot, a.keys)
+		for i, r := range pieces {
+			if !r.here() {
 				missing = append(missing, slotKey{a.head.Slot, a.keys[i]})
 			}
 		}
 		if c.watches.begin(&a.watch, missing); len(missing) == 0 {
-			a.done(p)
+			a.done(pieces)
 		}
 		return len(missing) == 0
 	})
 }
 
-func (c *Courier) complete(m *Manifest, p payload.Payload) {
+func (c *Courier) complete(m *Manifest, pieces []*record) {
+	p := appendPieces(c.gathering, pieces)
+	defer func() { clear(p); c.gathering = p[:0] }()
 	if p.IsDelta() != (m.Delta != nil) || p.RootOfNames() != *cmp.Or(m.Delta, &m.Bid.Root) {
 		c.Counts.Dropped++
 		return
 	}
-	c.announce(m, c.add(new(m.Bid), p, true))
+	c.announce(m, c.add(new(m.Bid), pieces, true))
 }
 
 func (c *Courier) announce(m *Manifest, newBytes int) {

@@ -80,7 +80,7 @@ func (r *record) bytes() int { return recordBytes + len(r.Data) + len(r.builders
 
 type whole struct {
 	bid    *auction.Bid
-	pieces []*payload.Piece
+	pieces []*record
 	// added is the generation that it is charged to.
 	added *generation
 }
@@ -176,14 +176,19 @@ func (t *Table) keep(slot auction.Slot, piece payload.Piece) *record {
 
 // Add keeps a payload that its caller vouches for, and returns how much of it was in no bid that has been sent or received.
 // A bid that goes no further counts for nothing, or its builder could use it to have the next one stored for free.
-func (t *Table) Add(bid *auction.Bid, p payload.Payload) (newBytes int) { return t.add(bid, p, false) }
-
-func (t *Table) add(bid *auction.Bid, p payload.Payload, received bool) (newBytes int) {
-	defer t.trim()
-	kept := whole{bid, make([]*payload.Piece, len(p)), t.young}
+func (t *Table) Add(bid *auction.Bid, p payload.Payload) (newBytes int) {
+	pieces := make([]*record, len(p))
 	for i := range p {
-		r := t.keep(bid.Key.Slot, p[i])
-		if kept.pieces[i] = &r.Piece; !r.counted {
+		pieces[i] = t.keep(bid.Key.Slot, p[i])
+	}
+	return t.add(bid, pieces, false)
+}
+
+func (t *Table) add(bid *auction.Bid, pieces []*record, received bool) (newBytes int) {
+	defer t.trim()
+	kept := whole{bid, pieces, t.young}
+	for _, r := range pieces {
+		if !r.counted {
 			r.counted, newBytes = received, newBytes+len(r.Data)
 		}
 	}
@@ -209,11 +214,15 @@ func (t *Table) Payload(ref auction.Ref) (*auction.Bid, payload.Payload) {
 	if found.bid == nil {
 		return nil, nil
 	}
-	p := make(payload.Payload, len(found.pieces))
-	for i, piece := range found.pieces {
-		p[i] = *piece
+	return found.bid, appendPieces(payload.Payload{}, found.pieces)
+}
+
+func appendPieces(p payload.Payload, records []*record) payload.Payload {
+	p = slices.Grow(p, len(records))
+	for _, r := range records {
+		p = append(p, r.Piece)
 	}
-	return found.bid, p
+	return p
 }
 
 // Pin keeps a payload that is here until several others have been pinned.
