@@ -111,6 +111,17 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} cannot serve the next fork: see `tollgate status`" }
 
+      - alert: TollgateLeavesEnding
+        expr: max(tollgate_problems{check="leaves_ending"}) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "The builder's post-quantum key is running out of leaves: see `tollgate status`" }
+
+      - alert: TollgateLeavesUnleased
+        expr: tollgate_problems{check="leaves_unleased"} > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} gets no leaves of the builder's key, so it signs no bid or envelope" }
+
       - alert: TollgatePayloadMissed
         expr: max(tollgate_problems{check="payload_missed"}) > 0
         labels: { severity: page }

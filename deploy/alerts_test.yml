@@ -16,6 +16,8 @@ tests:
       - {series: 'tollgate_problems{instance="a",check="clock_out"}', values: '0x100 1x200'}
       - {series: 'tollgate_problems{instance="a",check="certificate_expiring"}', values: '0x100 1x200'}
       - {series: 'tollgate_problems{instance="a",check="fork_unsupported"}', values: '0x100 1x200'}
+      - {series: 'tollgate_problems{instance="a",check="leaves_ending"}', values: '0x100 1x200'}
+      - {series: 'tollgate_problems{instance="a",check="leaves_unleased"}', values: '0x100 1x200'}
       - {series: 'tollgate_problems{instance="a",check="payload_missed"}', values: '0x100 1x200'}
       - {series: 'tollgate_problems{instance="a",check="settings_unagreed"}', values: '0x100 1x200'}
       - {series: 'tollgate_problems{instance="a",check="stake_strayed"}', values: '0x100 1x200'}
@@ -38,7 +40,7 @@ tests:
       - {series: 'tollgate_builders_digest{instance="b"}', values: '7x100 9x200'}
     promql_expr_test:
       - {expr: 'count(ALERTS)', eval_time: 99m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 165m, exp_samples: [{labels: '{}', value: 25}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 165m, exp_samples: [{labels: '{}', value: 27}]}
       - {expr: 'ALERTS{alertstate="pending"}', eval_time: 165m, exp_samples: []}
 
   # A restart, and a new builder on its way to every relay, raise nothing.

@@ -16,7 +16,7 @@ import (
 )
 
 func TestACoopMakesRegistersAndChecksItsPostQuantumKey(t *testing.T) {
-	n := startNetwork(t, "chain.fork=heze", "chain.izar_epoch=1000")
+	n := startNetwork(t, "chain.fork=heze", "chain.izar_epoch=1000", "chain.no_pq_key=true")
 	n.awaitStatus(t, usEast, func(s status.Status) bool { return strings.Contains(fmt.Sprint(s.Problems), "it had none") })
 	settings, err := config.Load(filepath.Join(n.Dir, "tokyo-1", "relay.toml"))
 	require.NoError(t, err)

@@ -898,3 +898,7 @@ These await a second reader.
 ## Skipped pieces arrive (awaiting a second reader)
 
 `TestPiecesAreHandedOverAsTheyArrive` demanded that a stream's skipped pieces are not handed over. A delta is now expanded while it arrives, which needs their names. The test demands each name, in order and with no data.
+
+## Leases (awaiting a second reader)
+
+`TestTheSummaryClaimsOnlyThePromisesThatWereTested` lists P10 among the untested. `TestACoopMakesRegistersAndChecksItsPostQuantumKey` sets `chain.no_pq_key`, since the devnet now registers a key of its own. The alerts' test has two more alerts.

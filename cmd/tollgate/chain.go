@@ -65,6 +65,7 @@ func (c *chainCmd) Run(ctx context.Context) (err error) {
 		}
 		plan.SetBuilder(key.Public(), true)
 	}
+	plan.RegisterTestKey(s.Slots)
 	fmt.Printf("chain of %s: --seed %d --genesis %d\n", region, c.Seed, genesis)
 	node := chain.NewServer(plan, chain.ServerOptions{Region: region, Place: slices.Index(s.Network.Regions, region), Recorder: recorder})
 	servers, ctx := errgroup.WithContext(ctx)

@@ -95,6 +95,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 
 	r.calls = rpc.New(r.transport)
 	askPast.Handle(r.calls, r.tellPast)
+	r.openLeases()
 	err = patiently(func() (err error) {
 		r.registry, err = registry.New(registry.Config{
 			Dir: filepath.Join(settings.DataDir, "registrations"), Self: self, Roster: members, Network: r.network,

@@ -3,7 +3,12 @@ package relay
 import (
 	"context"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/leases"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
+	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
 )
 
 func (r *Relay) watchPQKey(ctx context.Context) {
@@ -13,4 +18,28 @@ func (r *Relay) watchPQKey(ctx context.Context) {
 		return policy
 	}
 	r.pqCheck.Watch(ctx)
+}
+
+func (r *Relay) openLeases() {
+	r.leases = onchain.NewLeases(onchain.LeasesConfig{
+		Self: r.setup.Self.ID, Network: r.network, Peers: r.calls, Now: r.networkTime, Monotonic: sinceBoot, Position: r.beacon.Position,
+		TermOf: func(slot auction.Slot) (term leases.Term) {
+			r.driver.inspect(func(l *membership.Epochs, _ node.Time) { term = l.LeaseTerm(slot) })
+			return term
+		},
+	})
+	if tree := r.setup.PQTree; tree != nil {
+		r.onChain.PQ = onchain.NewPQSigner(tree, r.leases)
+	}
+}
+
+func (r *Relay) prepareLeaves(ctx context.Context) {
+	if r.onChain.PQ != nil {
+		r.onChain.PQ.Run(ctx)
+	}
+}
+
+// signsEnvelopes is what a quorum must say before any relay signs a bid, so that the bid's envelope outlives that relay.
+func (r *Relay) signsEnvelopes() bool {
+	return r.hasBuilderKey() && (!r.network.InIzar(r.slotOnSale()) || r.onChain.PQ.HasLeaf())
 }

@@ -113,6 +113,7 @@ type Relay struct {
 	prepared  prepared
 	onChain   *onchain.Identity
 	pqCheck   onchain.PQCheck
+	leases    *onchain.Leases
 	treasury  *onchain.Treasury
 	// arrivals are when the bids that entered here came, until they are visible. It is used under the driver's lock.
 	arrivals  map[auction.Ref]time.Time
@@ -192,7 +193,7 @@ func (r *Relay) loops() []func(context.Context) {
 		func(ctx context.Context) {
 			r.beacon.KeepEvidence(ctx, filepath.Join(r.setup.Relay.DataDir, "evidence"))
 		},
-		r.watchPQKey,
+		r.watchPQKey, r.leases.Run, r.prepareLeaves,
 		func(ctx context.Context) { r.rules.Run(ctx, r.log) },
 		func(ctx context.Context) { r.onChain.Watch(ctx, r.beacon.Builder, r.log) },
 		func(ctx context.Context) { r.simulators.Run(ctx, r.network) },
@@ -207,6 +208,7 @@ func (r *Relay) now() node.Time {
 
 func (r *Relay) observe(view auction.FeedView) {
 	r.slots.Observe(view)
+	r.leases.Observe(view)
 	r.driver.step(node.Observed{View: view})
 }
 

@@ -57,7 +57,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 			Liens:           r.liens,
 			Grounds:         r.groundsOnceStarted,
 			CloseAt:         r.closeAt,
-			HasBuilderKey:   r.hasBuilderKey,
+			HasBuilderKey:   r.signsEnvelopes,
 			BytesPerSecond:  r.setup.Relay.BulkMbit * 1_000_000 / 8 / bulkShare,
 			Seed:            rand.Uint64(), //nolint:gosec // needs to differ between starts, not to be secret
 		},

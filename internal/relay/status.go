@@ -47,7 +47,7 @@ func (r *Relay) status() status.Status {
 	if schedule := r.network.Current(); schedule.UnsupportedEpoch != 0 {
 		s.UnsupportedFrom, s.UnsupportedFork = new(auction.Slot(schedule.UnsupportedEpoch*r.network.SlotsPerEpoch)), schedule.UnsupportedName
 	}
-	s.PQKey, s.Rules = r.pqCheck.Standing(), r.rules.Known()
+	s.PQKey, s.PQLeaves, s.Rules = r.pqCheck.Standing(), r.onChain.PQ.Leaves(), r.rules.Known()
 	s.Builders.Summary = r.builders.Summary()
 	if s.GloasFrom, s.GloasProblem = r.onChain.Status(r.wallClock()); s.GloasFrom != nil {
 		s.Stake = new(r.treasury.Status())

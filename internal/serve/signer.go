@@ -18,7 +18,7 @@ type SignerConfig struct {
 	PaymentCap func(auction.Slot, auction.PublicKey) (_ eth.Gwei, sent bool)
 }
 
-// Signer checks and signs each bid's header once, which takes about 2 ms. It is safe for concurrent use.
+// Signer checks and signs each bid's header once, which takes about 2 ms, or 20 from Izar on. It is safe for concurrent use.
 type Signer struct {
 	config SignerConfig
 	last   atomic.Pointer[bidsProposer]
@@ -68,7 +68,13 @@ func (s *Signer) Sign(bid *auction.Bid) (*eth.SignedBuilderBid, error) {
 		s.signed[key] = once
 	}
 	s.mu.Unlock()
-	return once()
+	header, err := once()
+	if err != nil { // a lease may yet come
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.signed, key)
+	}
+	return header, err
 }
 
 type bidsProposer struct {

@@ -38,6 +38,8 @@ type Tree struct {
 	parameter [nodeSize]byte
 	// roots has those of the finished subtrees, from the left.
 	roots []byte
+	// public is worked out once, since a full key has half a million roots.
+	public func() PublicKey
 }
 
 // NewTree takes up a key where an earlier Roots left it, or starts one if roots is empty.
@@ -47,6 +49,7 @@ func NewTree(seed Seed, height int, roots []byte) (*Tree, error) {
 		return nil, fmt.Errorf("a key's height is from %d to %d", MinHeight, MaxHeight)
 	}
 	t := &Tree{seed: seed, height: height, roots: slices.Clone(roots)}
+	t.public = sync.OnceValue(t.derivePublic)
 	if done, all := t.Progress(); len(roots)%nodeSize != 0 || done > all {
 		return nil, fmt.Errorf("%d bytes are not the subtrees of a key of height %d", len(roots), height)
 	}
@@ -56,6 +59,12 @@ func NewTree(seed Seed, height int, roots []byte) (*Tree, error) {
 	copy(t.parameter[:], t.secret(keyAddress, 0, 0))
 	return t, nil
 }
+
+// Origin returns all that the key follows from.
+func (t *Tree) Origin() (_ Seed, height int) { return t.seed, t.height }
+
+// Leaves counts the messages that the key can ever sign.
+func (t *Tree) Leaves() uint64 { return 1 << t.height }
 
 // Roots returns the work that has been done. It holds no secret.
 func (t *Tree) Roots() []byte { return t.roots }
@@ -93,12 +102,16 @@ func (t *Tree) PublicKey() (key PublicKey, grown bool) {
 	if done, all := t.Progress(); done < all {
 		return key, false
 	}
+	return t.public(), true
+}
+
+func (t *Tree) derivePublic() PublicKey {
 	root := t.fold(slices.Clone(t.roots), subtreeHeight, 0)
 	// Every key's path has 32 steps, so a lower tree gets a made-up sibling at each level above it.
 	for level := uint32(t.height); level < MaxHeight; level++ { //nolint:gosec // NewTree bounds the height
 		root = t.parent(level+1, 0, slices.Concat(root, t.secret(surrogateAddress, level, 1)))
 	}
-	return PublicKey(slices.Concat(t.parameter[:], root)), true
+	return PublicKey(slices.Concat(t.parameter[:], root))
 }
 
 // fold hashes a row of nodes, which it overwrites, up to their root. The row's first node is above firstLeaf.

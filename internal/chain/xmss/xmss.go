@@ -41,22 +41,52 @@ func (k *PublicKey) UnmarshalText(text []byte) error {
 	return hexutil.UnmarshalFixedText("a post-quantum key", text, k[:])
 }
 
-// Sign spends a leaf on a 32-byte digest. The caller must see that the leaf never signs another.
-func (t *Tree) Sign(digest [32]byte, leaf uint32) (Signature, error) {
+// Key signs. It is safe for concurrent use.
+type Key struct {
+	public PublicKey
+	secret *library.XmssSecretKey
+}
+
+// Open hands the finished tree to the library, which checks it against the seed. For a full key that takes 300 ms.
+func (t *Tree) Open() (*Key, error) {
 	public, grown := t.PublicKey()
 	if !grown {
-		return Signature{}, errors.New("the key is not finished")
+		return nil, errors.New("the key is not finished")
 	}
 	lastLeaf := binary.LittleEndian.AppendUint32(make([]byte, 4), t.lastLeaf())
-	key, err := library.XmssSecretKeyFromCacheBytes(t.seed, library.XmssPublicKey(public), slices.Concat(lastLeaf, t.roots))
+	secret, err := library.XmssSecretKeyFromCacheBytes(t.seed, library.XmssPublicKey(public), slices.Concat(lastLeaf, t.roots))
 	if err != nil {
-		return Signature{}, fmt.Errorf("the tree is not this seed's: %w", err)
+		return nil, fmt.Errorf("the tree is not this seed's: %w", err)
 	}
-	signature, err := key.Sign(messageOf(digest), leaf)
-	if err = errors.Join(err, key.Close()); err != nil {
+	return &Key{public: public, secret: secret}, nil
+}
+
+// Prepare builds the subtree of 8,192 leaves that a leaf is in, which would add 200 ms to its first signature. Two are kept.
+func (k *Key) Prepare(leaf uint32) error { return k.secret.PrepareSubtree(leaf) }
+
+// Sign spends a leaf on a 32-byte digest. The caller must see that the leaf never signs another.
+func (k *Key) Sign(digest [32]byte, leaf uint32) (Signature, error) {
+	signature, err := k.secret.Sign(messageOf(digest), leaf)
+	if err == nil {
+		err = Verify(k.public, digest, signature)
+	}
+	if err != nil {
+		return Signature{}, err // one that a machine computed wrongly may give secrets away
+	}
+	return signature, nil
+}
+
+// Close frees the library's copy of the key.
+func (k *Key) Close() error { return k.secret.Close() }
+
+// Sign is Key.Sign for a single signature.
+func (t *Tree) Sign(digest [32]byte, leaf uint32) (Signature, error) {
+	key, err := t.Open()
+	if err != nil {
 		return Signature{}, err
 	}
-	return signature, Verify(public, digest, signature)
+	signature, err := key.Sign(digest, leaf)
+	return signature, errors.Join(err, key.Close())
 }
 
 // Verify checks a signature of a 32-byte digest.

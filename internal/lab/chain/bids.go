@@ -52,8 +52,8 @@ func (s *Server) publishBid(w http.ResponseWriter, r *http.Request) {
 	offer := history.Offer{
 		From: s.options.Region, At: history.Now(), Key: history.Key{Slot: uint64(a.Slot), Parent: history.Hash(a.ParentHash)}, Gossip: gossip,
 		Served: history.Rank{Value: history.Value(bid.Value()), BlockHash: history.Hash(bid.BlockHash())},
-		Leaf:   s.plan.leafOf(bid.PQSignature, a.Slot, func() (auction.Hash, error) { return bid.Message.HashTreeRoot() }),
 	}
+	s.recordLeaf(bid.PQSignature, a.Slot, false, func() (auction.Hash, error) { return bid.Message.HashTreeRoot() })
 	if st := s.standingAfter(parent.block); st != nil {
 		gossip.Limit = int((st.balance - min(st.balance, st.pending)) / 1e9)
 	}

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	chainID = 1337
+	// ID is the chain id.
+	ID = 1337
 	// finalityEpochs pass before a new builder is active, or a missed payload's debt is paid.
 	finalityEpochs = 2
 )
@@ -134,13 +135,13 @@ func (s *Server) blockWithState(id string) *block {
 }
 
 func (*Server) getDepositContract(w http.ResponseWriter, _ *http.Request) {
-	writeData(w, object{"chain_id": text(chainID)})
+	writeData(w, object{"chain_id": text(ID)})
 }
 
 // postDeposit stands for a wallet that sends the transaction. It counts from the next block.
 func (s *Server) postDeposit(w http.ResponseWriter, r *http.Request) {
 	var tx eth.Transaction
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4<<10)).Decode(&tx); err != nil || tx.ChainID != chainID {
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 4<<10)).Decode(&tx); err != nil || tx.ChainID != ID {
 		writeError(w, http.StatusBadRequest, "send the transaction that `tollgate builder-deposit` printed for this chain")
 		return
 	}

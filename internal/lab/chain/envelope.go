@@ -30,7 +30,8 @@ func (s *Server) publishEnvelope(w http.ResponseWriter, r *http.Request) {
 	message := envelope.Message()
 	err = s.importEnvelope(envelope, sha256.Sum256(body), r.URL.Query().Get("broadcast_validation") == "consensus_and_equivocation")
 	name := history.Block{Slot: message.Payload.SlotNumber, BlockHash: history.Hash(message.Payload.BlockHash), Root: history.Hash(message.BeaconBlockRoot)}
-	s.recordPublication(arrived, name, history.ContentOf(envelope.Blobs, envelope.KZGProofs), s.plan.leafOf(envelope.PQSignature, auction.Slot(name.Slot), envelope.Root), err)
+	s.recordPublication(arrived, name, history.ContentOf(envelope.Blobs, envelope.KZGProofs), err)
+	s.recordLeaf(envelope.PQSignature, auction.Slot(name.Slot), true, envelope.Root)
 	s.answerPublisher(w, err, s.habits().knownEnvelope, s.habits().badEnvelope)
 }
 

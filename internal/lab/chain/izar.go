@@ -67,11 +67,14 @@ func (p *Plan) isRedrawn(slot, onSale auction.Slot) bool {
 	return p.network.InIzar(slot) && !p.network.InIzar(onSale)
 }
 
-// leafOf says what a builder's signature has spent. It is nil before Izar.
-func (p *Plan) leafOf(signature *izar.Signature, slot auction.Slot, root func() (auction.Hash, error)) *history.Leaf {
+// recordLeaf notes what a builder's signature has spent, whether or not the node takes its message. There is none before Izar.
+func (s *Server) recordLeaf(signature *izar.Signature, slot auction.Slot, envelope bool, root func() (auction.Hash, error)) {
 	if signature == nil {
-		return nil
+		return
 	}
 	message, _ := root() // it has been decoded
-	return &history.Leaf{Number: xmss.Signature(*signature).LeafIndex(), Signed: history.Hash(ethtest.SigningRoot(message, p.network.BeaconBuilderDomain(slot)))}
+	s.options.Recorder.Record(history.Leaf{
+		From: s.options.Region, At: history.Now(), Slot: uint64(slot), Envelope: envelope,
+		Index: xmss.Signature(*signature).LeafIndex(), Root: history.Hash(ethtest.SigningRoot(message, s.plan.network.BeaconBuilderDomain(slot))),
+	})
 }

@@ -23,12 +23,12 @@ func (s *Server) postPQRegistration(w http.ResponseWriter, r *http.Request) {
 	var tx eth.Transaction
 	const keyAt, proofAt, size = 48, 88, 2352
 	err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 8<<10)).Decode(&tx)
-	if err != nil || tx.ChainID != chainID || tx.To != eth.PQContract || tx.From == nil || len(tx.Data) != size {
+	if err != nil || tx.ChainID != ID || tx.To != eth.PQContract || tx.From == nil || len(tx.Data) != size {
 		writeError(w, http.StatusBadRequest, "send the transaction that `tollgate builder-pq-register` printed for this chain")
 		return
 	}
 	builder, key := auction.PublicKey(tx.Data), xmss.PublicKey(tx.Data[keyAt:])
-	if err := xmss.Verify(key, eth.PossessionDigest(chainID, builder, key), xmss.Signature(tx.Data[proofAt:])); err != nil {
+	if err := xmss.Verify(key, eth.PossessionDigest(ID, builder, key), xmss.Signature(tx.Data[proofAt:])); err != nil {
 		writeError(w, http.StatusBadRequest, err.Error())
 		return
 	}

@@ -38,6 +38,8 @@ type Script struct {
 	HezeEpoch uint64 `toml:"heze_epoch"`
 	// IzarEpoch, if set, changes fork from Heze to Izar then.
 	IzarEpoch uint64 `toml:"izar_epoch"`
+	// NoPQKey leaves it to whoever runs the chain to make and register the builder's post-quantum key.
+	NoPQKey bool `toml:"no_pq_key"`
 	// UnknownForkEpoch, if set, has the nodes announce a fork that relays do not know. The chain itself does not change.
 	UnknownForkEpoch uint64 `toml:"unknown_fork_epoch"`
 	// StakeETH, if set, is what the on-chain builder has beyond the 1 ETH that it cannot bid. The chain then keeps its

@@ -76,6 +76,9 @@ var promises = []struct {
 		{"privilege_ends", "once a served bid has failed, its builder's are simulated first", privilegeEnds},
 		{"one_loss", "a builder's collateral is spent in one slot at most", oneLoss},
 	}},
+	{"P10", "no leaf of the builder's key signs two messages", []rule{
+		{"one_message", "each leaf that a node or a client saw has signed one message", oneMessage},
+	}},
 }
 
 // Judge checks every promise.
@@ -86,7 +89,7 @@ func JudgeIndex(x *evidence.Index) *Verdict {
 	verdict := new(Verdict)
 	for _, p := range promises {
 		if p.name == "P7" && !slices.ContainsFunc(x.Bids, evidence.Replaceable) || p.name == "P8" && !hasTerms(x) ||
-			p.name == "P9" && !slices.ContainsFunc(x.Bids, func(b *history.Bid) bool { return b.Secured }) {
+			p.name == "P9" && !slices.ContainsFunc(x.Bids, func(b *history.Bid) bool { return b.Secured }) || p.name == "P10" && len(x.Leaves) == 0 {
 			continue
 		}
 		promise := Promise{Name: p.name, Claim: p.claim, Status: Held}

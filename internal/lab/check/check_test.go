@@ -308,13 +308,13 @@ func TestQuietRoundsAreNoEvidenceThatRelaysSettle(t *testing.T) {
 
 func TestTheSummaryClaimsOnlyThePromisesThatWereTested(t *testing.T) {
 	verdict := check.Judge(ht.Healthy())
-	require.Equal(t, "PASS: no promise was violated. P1, P2, P3, P4, P5, P6 held. The run did not test P7, P8, P9.", verdict.Summary())
+	require.Equal(t, "PASS: no promise was violated. P1, P2, P3, P4, P5, P6 held. The run did not test P7, P8, P9, P10.", verdict.Summary())
 
 	verdict.Promises = append(verdict.Promises, check.Promise{Name: "P9", Status: check.Held})
-	require.Equal(t, "PASS: no promise was violated. P1, P2, P3, P4, P5, P6, P9 held. The run did not test P7, P8.", verdict.Summary())
+	require.Equal(t, "PASS: no promise was violated. P1, P2, P3, P4, P5, P6, P9 held. The run did not test P7, P8, P10.", verdict.Summary())
 
 	verdict.Violations, verdict.Promises[1].Status, verdict.Promises[3].Status = 1, check.Violated, check.NoEvidence
-	require.Equal(t, "FAIL: the run violated P2. P1, P3, P5, P6, P9 held. The run did not test P4, P7, P8.", verdict.Summary())
+	require.Equal(t, "FAIL: the run violated P2. P1, P3, P5, P6, P9 held. The run did not test P4, P7, P8, P10.", verdict.Summary())
 }
 
 func TestDoctoredHistoriesFail(t *testing.T) {

@@ -31,7 +31,7 @@ const (
 type Verdict struct {
 	// Violations counts every violation found.
 	Violations int `json:"violations"`
-	// Promises holds P1 to P6 in order, and then P7, P8 and P9 if any bid was replaceable, had terms to meet or had collateral.
+	// Promises holds P1 to P6 in order, and then each of P7 to P10 that the run gave a use: replaceable bids, terms, collateral or leaves.
 	Promises []Promise `json:"promises"`
 }
 

@@ -113,6 +113,7 @@ func (d *Devnet) startScript(genesis time.Time) (err error) {
 		return err
 	}
 	d.Plan.SetBuilder(d.BuilderKey.Public(), !d.Undeposited)
+	d.Plan.RegisterTestKey(d.Scenario.Slots)
 	if d.chain = load.Scripted(d.Plan); d.engine != nil {
 		d.Plan.Execute(d.engine)
 		d.chain = load.Executed(d.Plan, d.engine)

@@ -20,6 +20,7 @@ const (
 	configFile     = "relay.toml"
 	rosterFile     = "roster.toml"
 	builderKeyFile = "builder-key.toml"
+	pqKeyFile      = "builder-pq-key.toml"
 )
 
 // site says where a relay of a scenario runs.
@@ -44,6 +45,9 @@ func newSite(s *scenario.Scenario, relay scenario.Relay, root string) site {
 	settings.FaultInjection = true
 	if s.Chain.HasGloas() {
 		settings.BuilderKeyFile = builderKeyFile
+	}
+	if s.Chain.TestKey(s.Slots) != nil {
+		settings.BuilderPQKeyFile = pqKeyFile
 	}
 	return site{Relay: relay, dir: filepath.Join(root, relay.Name), settings: settings}
 }
@@ -76,6 +80,11 @@ func writeNetwork(root string, s *scenario.Scenario, sites []site, options *Opti
 		}
 		if err := site.write(keys, options.BuilderKey); err != nil {
 			return nil, err
+		}
+		if tree := s.Chain.TestKey(s.Slots); tree != nil {
+			if err := config.WritePQKey(filepath.Join(site.dir, pqKeyFile), tree, chain.ID, config.PublicKey(options.BuilderKey.Public())); err != nil {
+				return nil, err
+			}
 		}
 		member := config.Member{ID: site.ID, Name: site.Name, Region: site.RegionName, Voter: site.Voter, Address: site.address, LocalAddress: site.localAddress}
 		member.PeerKey, member.SigningKey = keys.Public()

@@ -9,6 +9,7 @@ type History struct {
 	Bids         []*Bid
 	Asks         []*Ask
 	Offers       []*Offer
+	Leaves       []*Leaf
 	Tops         []*Top
 	Signings     []*Signing
 	Deliveries   []*Delivery
@@ -26,7 +27,7 @@ type History struct {
 	AddressLists []*AddressList
 }
 
-// Record is a Run, Bid, Ask, Offer, Top, Signing, Delivery, ReadBack, Publication,
+// Record is a Run, Bid, Ask, Offer, Leaf, Top, Signing, Delivery, ReadBack, Publication,
 // ChainEvent, Fault, Sample, Timings, Ping, Debt, Resume, Execution, Terms or AddressList, or a pointer to one.
 type Record interface{ line() Line }
 
@@ -36,6 +37,7 @@ type Line struct {
 	Bid         *Bid         `json:"bid,omitempty"`
 	Ask         *Ask         `json:"ask,omitempty"`
 	Offer       *Offer       `json:"offer,omitempty"`
+	Leaf        *Leaf        `json:"leaf,omitempty"`
 	Top         *Top         `json:"top,omitempty"`
 	Signing     *Signing     `json:"signing,omitempty"`
 	Delivery    *Delivery    `json:"delivery,omitempty"`
@@ -60,6 +62,7 @@ func (r Run) line() Line         { return Line{Run: &r} }
 func (b Bid) line() Line         { return Line{Bid: &b} }
 func (a Ask) line() Line         { return Line{Ask: &a} }
 func (o Offer) line() Line       { return Line{Offer: &o} }
+func (l Leaf) line() Line        { return Line{Leaf: &l} }
 func (t Top) line() Line         { return Line{Top: &t} }
 func (s Signing) line() Line     { return Line{Signing: &s} }
 func (d Delivery) line() Line    { return Line{Delivery: &d} }
@@ -90,6 +93,7 @@ func (h *History) add(line Line) {
 	appendIfSet(&h.Bids, line.Bid)
 	appendIfSet(&h.Asks, line.Ask)
 	appendIfSet(&h.Offers, line.Offer)
+	appendIfSet(&h.Leaves, line.Leaf)
 	appendIfSet(&h.Tops, line.Top)
 	appendIfSet(&h.Signings, line.Signing)
 	appendIfSet(&h.Deliveries, line.Delivery)

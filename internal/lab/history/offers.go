@@ -12,14 +12,6 @@ type Offer struct {
 	// Flaw says why no proposer could take it, such as a bad signature or too little stake.
 	Flaw   string  `json:"flaw,omitempty"`
 	Gossip *Gossip `json:"gossip,omitempty"`
-	Leaf   *Leaf   `json:"leaf,omitempty"`
-}
-
-// Leaf is the one-time key that a signature of the builder's has spent, from Izar on.
-type Leaf struct {
-	Number uint32 `json:"number"`
-	// Signed is the signing root.
-	Signed Hash `json:"signed"`
 }
 
 // Gossip is what a beacon node made of an Offer.

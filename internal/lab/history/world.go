@@ -114,8 +114,7 @@ type Publication struct {
 	// Rejected is the node's reason for not broadcasting the block, if it did not.
 	Rejected string `json:"rejected,omitempty"`
 	// Content is as in Bid, computed from the block. Optional.
-	Content Hash  `json:"content,omitzero"`
-	Leaf    *Leaf `json:"leaf,omitempty"`
+	Content Hash `json:"content,omitzero"`
 }
 
 // ChainEventKind says what a feed announced.

@@ -248,6 +248,10 @@ func (m mutant) hunt(ctx context.Context, t *testing.T) *exec.Cmd {
 		m.build(ctx, t, "test", "-c", "-o", program, ".")
 		return exec.CommandContext(ctx, program, "-test.run", "^TestTermsAreKept", "-terms-seeds", "3000")
 	}
+	if slices.Contains(leasesMutants, m) {
+		m.build(ctx, t, "test", "-c", "-o", program, ".")
+		return exec.CommandContext(ctx, program, "-test.run", "^TestNoLeafSigns", "-test.failfast", "-lease-seeds", "1000")
+	}
 	if slices.Contains(tablesMutants, m) {
 		m.build(ctx, t, "test", "-c", "-o", program, ".")
 		return exec.CommandContext(ctx, program, "-test.run", "^TestTablesKeep", "-table-seeds", "3000")

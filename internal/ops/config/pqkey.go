@@ -50,6 +50,12 @@ func CreatePQKey(path string, height int, chainID uint64, builder PublicKey) (*P
 	return k, tomlfile.Create(path, k, 0o600)
 }
 
+// WritePQKey writes the files of a finished key.
+func WritePQKey(path string, tree *xmss.Tree, chainID uint64, builder PublicKey) error {
+	seed, height := tree.Origin()
+	return (&PQKey{Format: 1, Seed: Key32(seed), Height: height, ChainID: chainID, Builder: builder, path: path}).Save(tree)
+}
+
 // LoadPQKey reads a key that may be unfinished.
 func LoadPQKey(path string) (*PQKey, error) {
 	k := &PQKey{path: path}

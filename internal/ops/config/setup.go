@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/xmss"
 	"github.com/tollgate-relay/tollgate/internal/payload/archive"
 	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
@@ -16,8 +17,9 @@ type Setup struct {
 	Keys   *Keys
 	// BuilderKey is nil unless the settings name its file.
 	BuilderKey *eth.SecretKey
-	// PQKey is nil likewise.
-	PQKey *PQKey
+	// PQKey and its tree are nil likewise.
+	PQKey  *PQKey
+	PQTree *xmss.Tree
 	// Shelf is nil unless they name an archive.
 	Shelf archive.Shelf
 	// Self is the relay's own entry in the roster, or in the one before if the roster leaves it out or gives it a key that it does not have yet.
@@ -46,7 +48,7 @@ func LoadSetup(path string) (s *Setup, err error) {
 		}
 	}
 	if s.Relay.BuilderPQKeyFile != "" {
-		if s.PQKey, _, err = LoadFinishedPQKey(s.Relay.BuilderPQKeyFile); err != nil {
+		if s.PQKey, s.PQTree, err = LoadFinishedPQKey(s.Relay.BuilderPQKeyFile); err != nil {
 			return nil, err
 		}
 	}

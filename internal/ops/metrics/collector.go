@@ -40,6 +40,7 @@ func (read statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	out.gauge("builders_digest", "The same at relays that know the same decisions about builders.", float64(s.Builders.Digest), nil)
 	out.disk(s.Disk)
 	out.stake(s.Stake)
+	out.leaves(s.PQLeaves)
 	for _, region := range s.Regions {
 		out.region(region)
 	}

@@ -15,3 +15,10 @@ func (out sink) stake(s *onchain.Stake) {
 	ether("stake_free", "The part of the balance that can still be bid.", s.Free)
 	ether("wallet_takings", "All that blocks bid from the stake have paid the wallet.", s.Takings)
 }
+
+func (out sink) leaves(l *onchain.PQLeaves) {
+	if l != nil {
+		out.gauge("pq_leaves_left", "The leaves that the builder's post-quantum key has for the slots to come.", float64(l.Left), nil)
+		out.gauge("pq_leaves_spent", "The leaves that this process has signed with.", float64(l.Spent), nil)
+	}
+}

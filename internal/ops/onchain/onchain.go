@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -18,18 +19,25 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
-var errNoIndex = errors.New("no beacon node has given the builder's index yet, and the roster has no on_chain_builder.index")
+var (
+	errNoIndex  = errors.New("no beacon node has given the builder's index yet, and the roster has no on_chain_builder.index")
+	errUnlisted = errors.New("no beacon node has shown that the builder's key is the one in builder_pq_key_file")
+)
 
 // Identity is safe for concurrent use.
 type Identity struct {
 	Network *eth.Network
 	// Key is nil if the relay has none.
 	Key *eth.SecretKey
+	// PQ is nil likewise.
+	PQ *PQSigner
 	// Policy returns a slot's settings, which are only this relay's own unless they are agreed.
 	Policy func(auction.Slot) (_ *config.Policy, agreed bool)
 
 	// entries has what the chain last said of each builder, by key.
 	entries sync.Map
+	// pqListed is set once a state of Izar has had a builder with PQ's key.
+	pqListed atomic.Bool
 }
 
 // watchAhead is how many slots early a relay looks a builder up. No roster takes over at less notice.
@@ -60,11 +68,36 @@ func (id *Identity) stake(slot auction.Slot) (wallet eth.Address, maxBid eth.Gwe
 	return wallet, 0
 }
 
+// Keys returns the builder with no index, which is enough to sign an envelope.
+func (id *Identity) Keys() eth.OnChainBuilder {
+	if id.PQ == nil {
+		return eth.OnChainBuilder{Key: id.Key}
+	}
+	return eth.OnChainBuilder{Key: id.Key, PQ: id.PQ}
+}
+
+// checkKeys says why the relay cannot sign as the builder in a slot.
+func (id *Identity) checkKeys(slot auction.Slot) error {
+	switch err := id.policy(slot).CheckBuilderKey(id.Key); {
+	case err != nil || !id.Network.InIzar(slot):
+		return err
+	case id.PQ == nil:
+		return eth.ErrNoPQKey
+	case !id.PQ.Life().Has(slot):
+		return fmt.Errorf("the leaves of the builder's post-quantum key ran out at slot %d", id.PQ.Life().End())
+	}
+	return nil
+}
+
 // Builder returns the builder to bid as in a slot.
 func (id *Identity) Builder(slot auction.Slot) (eth.OnChainBuilder, error) {
-	policy, builder := id.policy(slot), eth.OnChainBuilder{Key: id.Key}
-	if err := policy.CheckBuilderKey(builder.Key); err != nil {
+	policy, builder := id.policy(slot), id.Keys()
+	if err := id.checkKeys(slot); err != nil {
 		return builder, err
+	}
+	// Nothing is bid in Izar's first epoch, which leaves time to look.
+	if id.Network.InIzar(slot) && id.Network.HasPreferences(slot) && !id.pqListed.Load() {
+		return builder, errUnlisted
 	}
 	switch entry := id.entry(policy.OnChainBuilder); {
 	case entry != nil && entry.Status == beacon.Active:
@@ -102,6 +135,9 @@ func (id *Identity) Watch(ctx context.Context, lookUp func(context.Context, auct
 			last = ours.Key
 			if entry, err := lookUp(ctx, auction.PublicKey(ours.Key)); err == nil {
 				id.entries.Store(ours.Key, &entry)
+				if id.Network.InIzar(now) && entry.Status != beacon.Unknown {
+					id.pqListed.Store(true)
+				}
 			} else {
 				log.Debug("cannot look up the on-chain builder", "error", err)
 			}
@@ -136,8 +172,8 @@ func (id *Identity) Status(now time.Time) (from *auction.Slot, problem string) {
 
 // CheckOwnBid makes sure that the relay may, and can, sign the envelope for a Gloas block.
 func (id *Identity) CheckOwnBid(block *eth.SignedBlock) error {
-	if err := id.policy(block.Slot).CheckBuilderKey(id.Key); err != nil {
+	if err := id.checkKeys(block.Slot); err != nil {
 		return auction.Refuse(auction.Unavailable, "this relay cannot sign envelopes: %v", err)
 	}
-	return block.VerifyBid(id.Network, id.Key.Public())
+	return block.VerifyBid(id.Network, id.Keys().KeyIn(block.Fork))
 }

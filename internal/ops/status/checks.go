@@ -67,6 +67,8 @@ var checks = []struct {
 	{"gloas_not_set_up", facts.gloasNotSetUp, "After the fork, follow the set-up in docs/gloas.md. A deposit made before it can be lost."},
 	{"simulator_unready", facts.simulatorUnready, "Upgrade the execution node before the fork, and turn on its eth and flashbots namespaces."},
 	{"builder_key_ending", facts.builderKeyEnding, "See Izar in docs/gloas.md."},
+	{"leaves_ending", facts.leavesEnding, "Set up a new builder with a new post-quantum key. See Izar in docs/gloas.md."},
+	{"leaves_unleased", facts.leavesUnleased, "Check that a quorum of voters is up, with right clocks and beacon nodes that are in sync."},
 	{"no_beacon_node", facts.noBeaconNode, "Bring back a beacon node at any voter. Do not restart relays until one answers."},
 	{"no_auctions", facts.noAuctions, "Check that the beacon nodes are in sync, and send payload attributes."},
 	{"too_few_disks", facts.tooFewDisks, "Free space or mend the disk at each voter that reports disk_refusing in `tollgate status --all`."},

@@ -26,6 +26,19 @@ func (f facts) builderKeyEnding(found report) {
 	}
 }
 
+// leavesEnding gives a full key's owners five months, since a new builder needs a new key, a deposit and a roster.
+func (f facts) leavesEnding(found report) {
+	if l := f.PQLeaves; l != nil && l.Left <= l.Size/16 {
+		found("", nil, "the builder's post-quantum key has %d leaves left, and signs nothing from slot %d on", l.Left, l.EndSlot)
+	}
+}
+
+func (f facts) leavesUnleased(found report) {
+	if l := f.PQLeaves; l != nil && l.Unleased {
+		found("", nil, "this voter has been leased no leaf of the builder's key for three slots, so it signs no bid or envelope")
+	}
+}
+
 func (f facts) beaconNodeOutdated(found report) {
 	for _, gap := range rules.Gaps(f.BeaconNodes, f.Rules) {
 		found(gap.Node+" "+gap.Rule, nil, "%v", gap)

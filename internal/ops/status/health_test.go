@@ -97,6 +97,8 @@ func TestEachFaultHasItsProblemsAndNoOthers(t *testing.T) {
 		"a simulator without Heze":           {func(s *Status) { s.Simulators = []blocksim.NodeStatus{{Unready: "no heze"}} }, nil, []string{"simulator_unready"}, nil},
 		"Izar ahead":                         {func(s *Status) { s.UnsupportedFrom, s.UnsupportedFork = new(auction.Slot(99)), "izar" }, nil, []string{"fork_unsupported"}, nil},
 		"no post-quantum key":                {func(s *Status) { s.PQKey = &onchain.PQStanding{Problem: "none", Due: true} }, nil, []string{"builder_key_ending"}, nil},
+		"a key near its end":                 {func(s *Status) { s.PQLeaves = &onchain.PQLeaves{Size: 8192, Left: 512} }, nil, []string{"leaves_ending"}, nil},
+		"no leases":                          {func(s *Status) { s.PQLeaves = &onchain.PQLeaves{Size: 8192, Left: 768, Unleased: true} }, nil, []string{"leaves_unleased"}, nil},
 		"Gloas ahead with no key":            {func(s *Status) { s.GloasFrom, s.GloasProblem = new(auction.Slot(99)), "no key" }, nil, []string{"gloas_not_set_up"}, nil},
 		"Gloas begun with no key":            {func(s *Status) { s.GloasFrom, s.GloasProblem = new(auction.Slot(6)), "no key" }, nil, []string{"gloas_not_set_up"}, Jobs},
 		"an unknown fork ahead":              {func(s *Status) { s.UnsupportedFrom = new(auction.Slot(99)) }, nil, []string{"fork_unsupported"}, nil},

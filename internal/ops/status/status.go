@@ -65,6 +65,8 @@ type Status struct {
 	Rules eth.Rules `json:"rules,omitempty"`
 	// PQKey is nil until the relay has a post-quantum key, or Izar is scheduled.
 	PQKey *onchain.PQStanding `json:"pq_key,omitempty"`
+	// PQLeaves is nil until it has the key and Izar is scheduled.
+	PQLeaves *onchain.PQLeaves `json:"pq_leaves,omitempty"`
 	// UnsupportedFrom is the first slot of a fork that this version does not know, if one is scheduled.
 	UnsupportedFrom *auction.Slot `json:"unsupported_from_slot,omitempty"`
 	// UnsupportedFork is its name, if the beacon nodes give one.

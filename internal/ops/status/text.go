@@ -42,6 +42,9 @@ func (s *Status) Write(out io.Writer) error {
 	if s.PQKey != nil && s.PQKey.Problem == "" {
 		fmt.Fprintf(w, "PQ key\t%s is registered, as of slot %d\n", s.PQKey.Registered, s.PQKey.ReadAt)
 	}
+	if l := s.PQLeaves; l != nil {
+		fmt.Fprintf(w, "PQ leaves\t%d left, which last until slot %d on %s. This run has spent %d\n", l.Left, l.EndSlot, l.Ends.UTC().Format(time.DateOnly), l.Spent)
+	}
 	fmt.Fprintf(w, "Clients\t%s, %s listed, %d blocked, %d suspended\n",
 		count(s.Validators, "validator"), count(s.Builders.Listed, "builder"), s.Builders.Blocked, s.Builders.Suspended)
 	if n := len(s.Builders.Differences); n > 0 {

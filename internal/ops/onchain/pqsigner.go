@@ -1,0 +1,133 @@
+package onchain
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/xmss"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/leases"
+)
+
+// A bid that waited for a lease would be stale. An envelope is worth signing late.
+const bidPatience, envelopePatience = 0, time.Second
+
+// PQSigner signs with leaves that its process has leased. It implements eth.PQSigner.
+type PQSigner struct {
+	tree *xmss.Tree
+	// key is opened in the background, so that a relay starts no later for it.
+	key    func() (*xmss.Key, error)
+	leases *Leases
+
+	mu     sync.Mutex
+	signed map[eth.Signing]func() (xmss.Signature, error)
+}
+
+// NewPQSigner takes a finished tree, and has the leases keep leaves in hand for it.
+func NewPQSigner(tree *xmss.Tree, l *Leases) *PQSigner {
+	l.signs.Store(true)
+	return &PQSigner{tree: tree, key: sync.OnceValues(tree.Open), leases: l, signed: map[eth.Signing]func() (xmss.Signature, error){}}
+}
+
+// PublicKey implements eth.PQSigner.
+func (s *PQSigner) PublicKey() xmss.PublicKey {
+	key, _ := s.tree.PublicKey()
+	return key
+}
+
+// Life returns the slots for which the key has leaves. It has none until Izar is scheduled.
+func (s *PQSigner) Life() leases.Life {
+	first, scheduled := s.leases.firstSlot()
+	if !scheduled {
+		return leases.Life{}
+	}
+	return leases.Life{First: first, Leaves: s.tree.Leaves()}
+}
+
+// Sign implements eth.PQSigner. A message that is asked for again gets the same signature, and costs no leaf.
+func (s *PQSigner) Sign(m eth.Signing) (xmss.Signature, error) {
+	s.mu.Lock()
+	maps.DeleteFunc(s.signed, func(old eth.Signing, _ func() (xmss.Signature, error)) bool { return old.Slot+keptSlots < m.Slot })
+	once := s.signed[m]
+	if once == nil {
+		once = sync.OnceValues(func() (xmss.Signature, error) {
+			signature, err := s.spend(m)
+			if err != nil {
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				delete(s.signed, m)
+			}
+			return signature, err
+		})
+		s.signed[m] = once
+	}
+	s.mu.Unlock()
+	return once()
+}
+
+func (s *PQSigner) spend(m eth.Signing) (xmss.Signature, error) {
+	life := s.Life()
+	if !life.Has(m.Slot) {
+		return xmss.Signature{}, auction.Refuse(auction.Unavailable, "the builder's post-quantum key has no leaves for slot %d", m.Slot)
+	}
+	key, err := s.key()
+	if err != nil {
+		return xmss.Signature{}, err
+	}
+	patience := time.Duration(bidPatience)
+	if m.Envelope {
+		patience = envelopePatience
+	}
+	leaf, err := s.leases.take(m.Slot, m.Envelope, patience)
+	if err != nil {
+		return xmss.Signature{}, err
+	}
+	return key.Sign(m.Root, life.Index(m.Slot, leaf))
+}
+
+// Run builds each slot's part of the tree before that is needed, and after the last slot's envelope has had its time.
+func (s *PQSigner) Run(ctx context.Context) {
+	for ok := true; ok; ok = wait.For(ctx, s.leases.Network.SlotDuration/24) {
+		if life, slot := s.Life(), s.leases.nearestSlot(); life.Has(slot) {
+			if key, err := s.key(); err == nil {
+				_ = key.Prepare(life.Index(slot, 0)) // Sign would report the same
+			}
+		}
+	}
+}
+
+// PQLeaves is what is left of the key.
+type PQLeaves struct {
+	Size uint64 `json:"size"`
+	// Left counts the leaves of the slots to come, which end at EndSlot or Ends.
+	Left    uint64       `json:"left"`
+	EndSlot auction.Slot `json:"end_slot"`
+	Ends    time.Time    `json:"ends"`
+	// Spent counts those that this process has used.
+	Spent uint64 `json:"spent"`
+	// Unleased is set if it is a voter, and has had none for the envelopes of over two slots in a row.
+	Unleased bool `json:"unleased,omitempty"`
+}
+
+// Leaves returns nil if there is no signer, or Izar is not scheduled.
+func (s *PQSigner) Leaves() *PQLeaves {
+	if s == nil || s.Life().Leaves == 0 {
+		return nil
+	}
+	l, life := s.leases, s.Life()
+	slot := l.nearestSlot()
+	term, lacking := l.TermOf(slot), auction.Slot(l.lacking.Load())
+	return &PQLeaves{
+		Size: life.Leaves, Left: life.Left(slot), EndSlot: life.End(), Ends: l.Network.SlotStart(life.End()), Spent: l.spent.Load(),
+		Unleased: life.Has(slot) && term.Members != nil && term.Members.Votes(l.Self) && lacking != 0 && lacking+2 < slot,
+	}
+}
+
+// HasLeaf reports whether the relay could sign the nearest slot's envelope with no help. It takes no lock.
+func (s *PQSigner) HasLeaf() bool {
+	return s != nil && s.leases.ready.Load() && s.Life().Has(s.leases.nearestSlot())
+}
