@@ -902,3 +902,7 @@ These await a second reader.
 ## Leases (awaiting a second reader)
 
 `TestTheSummaryClaimsOnlyThePromisesThatWereTested` lists P10 among the untested. `TestACoopMakesRegistersAndChecksItsPostQuantumKey` sets `chain.no_pq_key`, since the devnet now registers a key of its own. The alerts' test has two more alerts.
+
+## A mutant that follows its line
+
+In `mutants_feed_test.go`, the mutant of `gossip/chain.go` that ignores a parent's root now does so by the condition of the branch, whose body was rewritten. It awaits a second reader.

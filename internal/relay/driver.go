@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
 
@@ -24,7 +26,7 @@ type driver struct {
 	collect func()
 	// perform carries out an effect. It runs under the lock, so it must not block.
 	perform func(host.Effect)
-	// publish is given the winners after each turn of the lock that may have changed them, under the lock too.
+	// publish is given the winners after the events that may have changed them, under the lock too.
 	publish func(*headers.Snapshot)
 
 	// gather runs a function, and then sends the messages that it queued, with no hand-off to another thread.
@@ -109,8 +111,9 @@ func (d *driver) post(m node.Received) {
 	d.inbox = append(d.inbox, m)
 }
 
-// readInbox gives the node the posted messages in one turn of the lock, with one snapshot. With full cores each turn
+// readInbox gives the node the posted messages in one turn of the lock. With full cores each turn
 // can take milliseconds to come, so a turn for each message would let them pile up for seconds.
+// Pulls go last, so that a relay which is behind shows its news first, and its replies have that too.
 func (d *driver) readInbox(catchUp func()) {
 	d.inboxMu.Lock()
 	messages := d.inbox
@@ -119,16 +122,35 @@ func (d *driver) readInbox(catchUp func()) {
 	if len(messages) == 0 {
 		return
 	}
+	slices.SortStableFunc(messages, func(a, b node.Received) int { return placeInBatch(a) - placeInBatch(b) })
 	catchUp() // a reply vouches for this relay's view of the chain
 	d.inspect(func(epochs *membership.Epochs, now node.Time) {
 		for i, m := range messages {
 			if i > 0 {
 				now = d.begin()
 			}
-			d.dispatch(epochs.Step(now, m))
+			effects := epochs.Step(now, m)
+			due := i == len(messages)-1 || slices.ContainsFunc(effects, isMoreThanASend)
+			if d.dispatch(effects); due {
+				d.publish(epochs.Snapshot())
+			}
 		}
-		d.publish(epochs.Snapshot())
 	})
+}
+
+func placeInBatch(m node.Received) int {
+	if under, ok := m.Message.(*message.Under); ok {
+		if _, isPull := under.Inner.(*message.Pull); isPull {
+			return 1
+		}
+	}
+	return 0
+}
+
+// isMoreThanASend is true of any effect that a client might hear of, and then look for in the snapshot.
+func isMoreThanASend(effect host.Effect) bool {
+	_, isSend := effect.(host.Send)
+	return !isSend
 }
 
 // inspect runs a function under the lock. The clocks are read there too, so that
@@ -181,8 +203,10 @@ func (d *driver) offer(batch func(*membership.Epochs, node.Time)) {
 // finishes the work even if ctx ends first.
 func (d *driver) ask(ctx context.Context, request func(host.RequestID) node.Event) (host.Answer, error) {
 	replies := make(chan host.Effect, 1)
-	d.inspect(func(epochs *membership.Epochs, now node.Time) {
-		d.dispatch(epochs.Step(now, request(d.newRequest(now.Mono, func(reply host.Effect) { replies <- reply }))))
+	d.gather(func() {
+		d.inspect(func(epochs *membership.Epochs, now node.Time) {
+			d.dispatch(epochs.Step(now, request(d.newRequest(now.Mono, func(reply host.Effect) { replies <- reply }))))
+		})
 	})
 	select {
 	case reply := <-replies:

@@ -11,7 +11,7 @@ const (
 	// maxDepth bounds the nesting of structs, and so the stack.
 	maxDepth = 16
 	// trustedItems is how many items of a slice get room before they have been read.
-	trustedItems = 16
+	trustedItems = 64
 )
 
 // reader fills zero values. After a failure it reads only zeros.
@@ -92,10 +92,12 @@ func (r *reader) slice(item *form, v reflect.Value) {
 		}
 		return
 	}
-	v.Grow(min(count, trustedItems))
-	for i := 0; i < count && r.err == nil; i++ {
-		v.Grow(1)
-		v.SetLen(i + 1)
+	for i, room := 0, 0; i < count && r.err == nil; i++ {
+		if i == room {
+			room = min(count, 2*i+trustedItems)
+			v.Grow(room - i)
+			v.SetLen(room)
+		}
 		r.value(item, v.Index(i))
 	}
 }

@@ -18,8 +18,10 @@ const tagSize = 2
 //
 // The zero Union is empty. Once all members are added, it is safe for concurrent use.
 type Union struct {
-	byTag  map[uint16]*member
-	byType map[reflect.Type]*member
+	// tags has those of members, in the same order. Searching so few costs less than a map whose memory is cold.
+	tags    []uint16
+	members []*member
+	byType  map[reflect.Type]*member
 }
 
 type member struct {
@@ -30,23 +32,30 @@ type member struct {
 
 // Add makes members of the structs that samples point to, and returns u.
 func (u *Union) Add(samples ...any) *Union {
-	if u.byTag == nil {
-		u.byTag, u.byType = map[uint16]*member{}, map[reflect.Type]*member{}
+	if u.byType == nil {
+		u.byType = map[reflect.Type]*member{}
 	}
 	for _, sample := range samples {
 		kind := reflect.TypeOf(sample).Elem()
 		m := &member{tag: uint16(crc32.ChecksumIEEE([]byte(kind.Name()))), kind: kind, form: formOf(kind)}
-		if other := u.byTag[m.tag]; other != nil {
+		if other := u.byTag(m.tag); other != nil {
 			panic(fmt.Sprintf("codec: %s has the same tag as %s: give it another name", kind, other.kind))
 		}
-		u.byTag[m.tag], u.byType[reflect.TypeOf(sample)] = m, m
+		u.tags, u.members, u.byType[reflect.TypeOf(sample)] = append(u.tags, m.tag), append(u.members, m), m
 	}
 	return u
 }
 
+func (u *Union) byTag(tag uint16) *member {
+	if at := slices.Index(u.tags, tag); at >= 0 {
+		return u.members[at]
+	}
+	return nil
+}
+
 // Kinds lists the members' types by name.
 func (u *Union) Kinds() (kinds []reflect.Type) {
-	for _, m := range u.byTag {
+	for _, m := range u.members {
 		kinds = append(kinds, m.kind)
 	}
 	slices.SortFunc(kinds, func(a, b reflect.Type) int { return strings.Compare(a.Name(), b.Name()) })
@@ -102,7 +111,7 @@ func (r *reader) member() (pointer reflect.Value) {
 	if r.err != nil {
 		return pointer
 	}
-	m := r.union.byTag[binary.BigEndian.Uint16(tag)]
+	m := r.union.byTag(binary.BigEndian.Uint16(tag))
 	if m == nil {
 		r.fail(ErrUnknownKind)
 		return pointer

@@ -228,16 +228,18 @@ type Choice struct {
 // If the parent hash stands on several blocks of the chain, a root that is not zero says which is meant.
 func (g *Gossip) Choose(key auction.Key, parentRoot auction.Hash) Choice {
 	c := Choice{Key: key.Bare(), FreshUntil: min(g.FreshAt(key.Slot), g.informedAt) + MaxStaleness}
-	rivals, choose := g.rivals(key), g.tips.Choose
+	rivals := g.rivals(key)
 	if len(rivals) == 0 {
 		return c
 	}
-	contested := len(rivals) > 1
+	contested, fresh := len(rivals) > 1, g.fresh(key.Slot, &c.FreshUntil)
 	if held := g.tips.OnRoot(key, parentRoot); len(held) > 0 {
-		rivals, choose = held, g.tips.ChooseOnRoot
+		rivals = held
+		c.Key, c.Standing = g.tips.ChooseOnRoot(held, fresh)
+	} else {
+		c.Key, c.Standing = g.tips.Choose(rivals, fresh)
 	}
-	fresh := g.fresh(key.Slot, &c.FreshUntil)
-	if c.Key, c.Standing = choose(rivals, fresh); c.Standing == tips.Live && !fresh.Since(g.tips.VouchedAt(c.Key)) {
+	if c.Standing == tips.Live && !fresh.Since(g.tips.VouchedAt(c.Key)) {
 		c.Standing = tips.Unvouched
 	}
 	mayStand := func(rival auction.Key) bool {

@@ -82,7 +82,7 @@ func New(h *host.Host, w *window.Window, clock *netclock.Clock, parts Parts) *Go
 		host: h, window: w, clock: clock, parts: parts, raisedAt: freshness.Never, burstUntil: freshness.Never,
 		hurriedAt: freshness.Never, wantedAt: freshness.Never,
 		Visibility: visibility.New(h, w), freshness: freshness.NewTable(h.Roster), tips: tips.NewTable(h.Roster, h.Self.ID),
-		informed:  informed{informedAt: freshness.Never, wholeSince: map[roster.RelayID]time.Duration{}},
+		informed:  newInformed(),
 		following: following{startedAt: h.Now, listeningSince: host.Forever},
 	}
 	g.Visibility.VouchesFrom = parts.VouchesFrom

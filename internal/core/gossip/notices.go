@@ -26,10 +26,20 @@ var Uninformed = auction.Refuse(auction.Unavailable, "too few voters have whole 
 type informed struct {
 	// informedAt is the instant as of which it has every notice that a quorum had stored.
 	informedAt time.Duration
-	// wholeSince has the voters that have been partial, and when each was heard not to be, or Forever.
-	wholeSince map[roster.RelayID]time.Duration
+	// wholeSince has, by region and seat, when each voter was heard to be partial no more. That may be Never, or Forever.
+	wholeSince [roster.MaxRegions][roster.MaxVotersPerRegion]time.Duration
 	// whole is set once this voter's board has every notice that it has ever stored. No later loss of a table undoes that.
 	whole bool
+}
+
+func newInformed() informed {
+	i := informed{informedAt: freshness.Never}
+	for region := range i.wholeSince {
+		for seat := range i.wholeSince[region] {
+			i.wholeSince[region][seat] = freshness.Never
+		}
+	}
+	return i
 }
 
 // pullOf is NewPull for a known peer.
@@ -82,26 +92,27 @@ func (g *Gossip) reckonInformed() {
 // informedBy returns the instant as of which this relay has the notices of most of a region's voters, all of them whole.
 func (g *Gossip) informedBy(region roster.Region) time.Duration {
 	voters, at := g.host.Roster.Voters(region), g.freshness.Region(region, noSlot-1)
-	for _, voter := range voters {
+	wholeSince := g.wholeSince[region][:len(voters)]
+	for seat, voter := range voters {
 		if g.tips.IsPartial(voter) {
-			g.wholeSince[voter] = host.Forever
-		} else if g.wholeSince[voter] == host.Forever {
-			g.wholeSince[voter] = g.host.Now
+			wholeSince[seat] = host.Forever
+		} else if wholeSince[seat] == host.Forever {
+			wholeSince[seat] = g.host.Now
 		}
 	}
-	if !slices.ContainsFunc(voters, func(voter roster.RelayID) bool { return g.wasPartial(voter, at) }) {
+	if !wasPartial(slices.Max(wholeSince), at) {
 		return at
 	}
 	var room [roster.MaxVotersPerRegion]time.Duration
-	for i, voter := range voters {
-		if room[i] = min(g.tips.HeardAt(voter), g.host.Now); g.wasPartial(voter, room[i]) {
-			room[i] = freshness.Never
+	for seat, voter := range voters {
+		if room[seat] = min(g.tips.HeardAt(voter), g.host.Now); wasPartial(wholeSince[seat], room[seat]) {
+			room[seat] = freshness.Never
 		}
 	}
 	return freshness.NthLatest(room[:len(voters)], len(voters)/2+1)
 }
 
-func (g *Gossip) wasPartial(voter roster.RelayID, at time.Duration) bool {
-	since, ever := g.wholeSince[voter]
+func wasPartial(since, at time.Duration) bool {
+	ever := since != freshness.Never
 	return ever && at < since
 }

@@ -28,13 +28,18 @@ type Member struct {
 
 // Roster is a validated membership. It is never modified once made.
 type Roster struct {
-	members   map[RelayID]Member
+	// members is by id, with gaps. Every message asks for dozens, which a map is too slow for.
+	members   []entry
+	size      int
 	voters    [][]RelayID
 	followers [][]RelayID
 	allVoters []RelayID
 	unseated  []RelayID
-	// regions is by id. Every message asks for dozens, which a map is too slow for.
-	regions []Region
+}
+
+type entry struct {
+	Member
+	listed bool
 }
 
 // New checks that members fill regions 0 to n-1, each with an odd number of voters.
@@ -47,16 +52,15 @@ func New(members []Member) (*Roster, error) {
 		return nil, fmt.Errorf("a network needs 3 to %d regions, not %d", MaxRegions, regions)
 	}
 	r := &Roster{
-		members:   make(map[RelayID]Member, len(members)),
+		size:      len(members),
 		voters:    make([][]RelayID, regions),
 		followers: make([][]RelayID, regions),
 	}
 	for _, m := range slices.SortedFunc(slices.Values(members), func(a, b Member) int { return int(a.ID) - int(b.ID) }) {
-		if _, taken := r.members[m.ID]; taken {
+		if _, taken := r.Member(m.ID); taken {
 			return nil, fmt.Errorf("two relays have the id %d", m.ID)
 		}
-		r.members[m.ID] = m
-		r.regions = append(append(r.regions, make([]Region, int(m.ID)-len(r.regions))...), m.Region)
+		r.members = append(append(r.members, make([]entry, int(m.ID)-len(r.members))...), entry{m, true})
 		if m.Voter {
 			r.voters[m.Region] = append(r.voters[m.Region], m.ID)
 			r.allVoters = append(r.allVoters, m.ID)
@@ -78,20 +82,20 @@ func New(members []Member) (*Roster, error) {
 
 // Member looks a relay up.
 func (r *Roster) Member(id RelayID) (Member, bool) {
-	m, ok := r.members[id]
-	return m, ok
+	if int(id) >= len(r.members) {
+		return Member{}, false
+	}
+	return r.members[id].Member, r.members[id].listed
 }
 
 // RegionOf returns the region of a member.
 func (r *Roster) RegionOf(id RelayID) Region {
-	if int(id) >= len(r.regions) {
-		return 0
-	}
-	return r.regions[id]
+	m, _ := r.Member(id)
+	return m.Region
 }
 
 // Size counts the voters and followers.
-func (r *Roster) Size() int { return len(r.members) }
+func (r *Roster) Size() int { return r.size }
 
 // Regions returns the number of regions.
 func (r *Roster) Regions() Region { return Region(len(r.voters)) }

@@ -42,8 +42,12 @@ func (s Set) IDs() (ids []RelayID) {
 
 // WithVoters returns a roster of the same relays, in which only the given ones vote.
 func (r *Roster) WithVoters(voters []RelayID) (*Roster, error) {
-	members := make([]Member, 0, len(r.members))
-	for _, m := range r.members {
+	members := make([]Member, 0, r.size)
+	for _, e := range r.members {
+		if !e.listed {
+			continue
+		}
+		m := e.Member
 		m.Voter = slices.Contains(voters, m.ID)
 		members = append(members, m)
 	}
@@ -58,4 +62,7 @@ func (r *Roster) WithVoters(voters []RelayID) (*Roster, error) {
 func (r *Roster) Unseated() []RelayID { return r.unseated }
 
 // Votes reports whether a relay is a voter.
-func (r *Roster) Votes(id RelayID) bool { return r.members[id].Voter }
+func (r *Roster) Votes(id RelayID) bool {
+	m, _ := r.Member(id)
+	return m.Voter
+}

@@ -29,13 +29,18 @@ func (t *Tip) sharesHash(key auction.Key, root auction.Hash) bool {
 }
 
 // indexRoots needs a quorum, or one node's wrong attributes for the earlier root would have no rival, and be served.
-func (t *Table) indexRoots(words []auction.Word) {
+// indexRoots adds to the roots that it has tried, as nearly every voter has the same ones.
+func (t *Table) indexRoots(words []auction.Word, tried []rooted) []rooted {
 	for _, w := range words {
 		r := rooted{w.Key, w.Root}
-		if w.Root != (auction.Hash{}) && isHeld(w) && !slices.Contains(t.apart, r) && t.quorum(func(tip *Tip) bool { return tip.sharesHash(w.Key, w.Root) }) {
+		if w.Root == (auction.Hash{}) || !isHeld(w) || slices.Contains(tried, r) {
+			continue
+		}
+		if tried = append(tried, r); t.quorum(func(tip *Tip) bool { return tip.sharesHash(w.Key, w.Root) }) {
 			t.apart = append(t.apart, r)
 		}
 	}
+	return tried
 }
 
 // apartOn returns an auction's root if that is a parent of its own, and otherwise zero.

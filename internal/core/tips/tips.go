@@ -150,8 +150,9 @@ func (t *Table) reviseOwn(wall time.Duration, force bool) {
 
 func (t *Table) index() {
 	t.announced, t.doubted, t.left, t.apart = t.announced[:0], t.doubted[:0], t.left[:0], t.apart[:0]
+	var tried []rooted
 	note := func(words []auction.Word) {
-		t.indexRoots(words)
+		tried = t.indexRoots(words, tried)
 		for _, w := range words {
 			if isLive(w) && !slices.Contains(t.announced, w.Key) {
 				t.announced = append(t.announced, w.Key)

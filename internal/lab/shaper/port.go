@@ -3,6 +3,7 @@ package shaper
 import (
 	"container/heap"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -55,15 +56,28 @@ func openPort(s *Shaper, relay Relay, target *net.UDPAddr, seed uint64) (*port, 
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
+	writer, outlet, err := openOutlet(target)
+	if err != nil {
+		return nil, errors.Join(err, conn.Close(), alarm.close())
+	}
 	udp.Coalesce(conn)
 	udp.Observe(conn)
 	return &port{
 		shaper: s, relay: relay, target: target, conn: conn, alarm: alarm,
-		close:   sync.OnceValue(func() error { return errors.Join(conn.Close(), alarm.close()) }),
+		close:   sync.OnceValue(func() error { return errors.Join(conn.Close(), alarm.close(), outlet.Close()) }),
 		random:  rand.New(rand.NewPCG(seed, uint64(relay.ID))), //nolint:gosec // seeded on purpose
 		lastDue: map[roster.RelayID]time.Time{},
-		writer:  udp.NewWriter(conn),
+		writer:  writer,
 	}, nil
+}
+
+// openOutlet takes any port, since a relay pays no heed to a packet's source.
+func openOutlet(target *net.UDPAddr) (*udp.Writer, io.Closer, error) {
+	conn, err := udp.Listen(net.JoinHostPort(target.IP.String(), "0"))
+	if err != nil {
+		return nil, nil, err
+	}
+	return udp.Detach(conn)
 }
 
 func (p *port) receive(batch int) error {

@@ -8,7 +8,7 @@ var feedMutants = []mutant{
 	},
 	{
 		"a proposer is served on the root that it names", Available, "gossip/chain.go",
-		"rivals, choose = held, g.tips.ChooseOnRoot", "_ = held",
+		"held := g.tips.OnRoot(key, parentRoot); len(held) > 0 {", "held := g.tips.OnRoot(key, parentRoot); len(held) < 0 {",
 	},
 	{
 		"a root is a parent of its own only on a quorum's word", Attributes, "tips/roots.go",

@@ -81,17 +81,22 @@ func Split(conn *net.UDPConn, first byte) (*net.UDPConn, error) {
 	return second, nil
 }
 
-// NewOutlet returns a writer with a socket of its own, on a port that has been Split, and so gives it no packets.
-// Go's poller wakes a thread whenever a packet has left a socket that it watches, and it does not watch this one.
+// NewOutlet returns a detached writer on a port that has been Split, and so gives its socket no packets.
 func NewOutlet(conn *net.UDPConn, setOptions func(*net.UDPConn)) (*Writer, io.Closer, error) {
 	watched, err := share(conn)
 	if err != nil {
 		return nil, nil, err
 	}
-	defer watched.Close()
 	setOptions(watched)
+	return Detach(watched)
+}
+
+// Detach gives up a socket that is never read, for a writer and what closes it.
+// Go's poller wakes a thread whenever a packet has left a socket that it watches, and it no longer watches this one.
+func Detach(watched *net.UDPConn) (*Writer, io.Closer, error) {
+	defer watched.Close()
 	var own *os.File
-	err = control(watched, func(fd int) (err error) {
+	err := control(watched, func(fd int) (err error) {
 		if err = unix.SetNonblock(fd, false); err == nil { // or os would hand it to the poller
 			fd, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0) //nolint:gosec // a descriptor fits
 		}

@@ -41,6 +41,9 @@ func NewOutlet(*net.UDPConn, func(*net.UDPConn)) (*Writer, io.Closer, error) {
 	return nil, nil, errors.ErrUnsupported
 }
 
+// Detach only makes a writer on this system.
+func Detach(conn *net.UDPConn) (*Writer, io.Closer, error) { return NewWriter(conn), conn, nil }
+
 func canSegment(*net.UDPConn) bool               { return false }
 func appendSegmentSize(oob []byte, _ int) []byte { return oob }
 func readAncillary(*Run, []byte)                 {}

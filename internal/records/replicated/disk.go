@@ -81,6 +81,8 @@ func digestOf(record []byte) uint64 {
 type summaries struct {
 	mu  sync.Mutex
 	all [buckets]summary
+	// sum is their total, or nil if that has to be worked out again.
+	sum *summary
 	// doubted is set once the database has lost data, which the stored summaries may still count.
 	doubted atomic.Bool
 }
@@ -89,6 +91,7 @@ func (s *summaries) load(db *pebble.DB) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	clear(s.all[:])
+	s.sum = nil
 	if s.doubted.Load() {
 		return s.recount(db)
 	}
@@ -139,18 +142,21 @@ func (s *summaries) set(changed map[bucket]*summary) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for b, one := range changed {
-		s.all[b] = *one
+		s.all[b], s.sum = *one, nil
 	}
 }
 
-func (s *summaries) total() (total summary) {
+func (s *summaries) total() summary {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, one := range &s.all {
-		total.Digest ^= one.Digest
-		total.Count += one.Count
+	if s.sum == nil {
+		s.sum = new(summary)
+		for _, one := range &s.all {
+			s.sum.Digest ^= one.Digest
+			s.sum.Count += one.Count
+		}
 	}
-	return total
+	return *s.sum
 }
 
 // Count returns how many records this relay holds.
