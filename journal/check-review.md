@@ -906,3 +906,7 @@ These await a second reader.
 ## A mutant that follows its line
 
 In `mutants_feed_test.go`, the mutant of `gossip/chain.go` that ignores a parent's root now does so by the condition of the branch, whose body was rewritten. It awaits a second reader.
+
+## Time to claim in a short slot
+
+`demandAuction` now puts off its slot's attestations if under two round trips are left, and demands the same deliveries ([why](bugs/short-slots-in-the-simulator.md)). This awaits a second reader.

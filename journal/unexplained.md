@@ -31,10 +31,6 @@ Seed 1000054000903 fails at the same instant in v0.6.1, so it is not new. Relay 
 The other three pass at 8d5de0be and in v0.6.1, which shows nothing if they play differently there.
 Of 1,000 fresh seeds from 1000099000000, none failed in either.
 
-Seed 250099000043 fails `progress` at 8d5de0be. In a slot of 1.2 s, a healed bare quorum gets a block 220 ms in, has its claim's votes 91 ms later, and never releases it.
-The likeliest cause is that short slots now release nothing after attestations are due, while `demandAuction` still wants any block that is not late delivered. That is not confirmed, and the check was left as it is.
-It passes with the old deadline for short slots put back, so the cause is that no payload now leaves after attestations, 400 ms into that slot. The check was not changed. Drawn slots need to be longer, so that it can ask for a delivery that is safe.
-
 ## Small faults that a tester found with the manual alone
 
 - A roster whose accented name was decomposed by hand has another fingerprint, since stored fingerprints must not change. `roster assemble` writes the composed form, and `roster validate` points out the other.

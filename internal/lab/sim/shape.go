@@ -48,6 +48,8 @@ type shape struct {
 	simulation time.Duration
 	// gloasFrom, unless zero, is the first slot in which attestations are due sooner, and every relay may see the block.
 	gloasFrom auction.Slot
+	// extended has how much later than usual some slots' attestations are due.
+	extended map[auction.Slot]time.Duration
 	// lists describes every bid's access list, if bids have one.
 	lists accessList
 }
@@ -85,9 +87,9 @@ func (s *shape) inGloas(slot auction.Slot) bool { return s.gloasFrom != 0 && slo
 
 func (s *shape) attestationsDue(slot auction.Slot) time.Duration {
 	if s.inGloas(slot) {
-		return s.slotDuration / 4
+		return s.slotDuration/4 + s.extended[slot]
 	}
-	return s.slotDuration / 3
+	return s.slotDuration/3 + s.extended[slot]
 }
 
 func (s shape) members() (members []roster.Member) {
