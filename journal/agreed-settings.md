@@ -62,7 +62,7 @@ A block that v0.6.1 sold for a wrong wallet has a row, so it stays counted. Noth
 | `simulator = "none"`, `TOLLGATE_SIMULATOR` | Let a listed builder's invalid block win everywhere. In Gloas its missed payload stops the stake | Harmless where there is a wallet, since that relay then takes no bid. Elsewhere it takes bids only if [a quorum has no simulator either](bugs/one-file-decides.md) |
 | `builder_key_file` | Audit another builder, lend that account to peers, and write its misses and takings in the shared book | Harmless. Audits are of the agreed key, and a relay with another signs nothing and is not ready |
 | `builder_pq_key_file` | Nothing yet | Only compared with the chain |
-| `simulators` naming a server that passes any block | Spend stake on a block that does not pay | **Open, as [J1](bugs/j1-one-simulator.md).** No setting shows it. An execution node of another chain refuses the blocks |
+| `simulators` naming a server that passes any block | Spend stake on a block that does not pay | **Since [mended](bugs/j1-one-simulator.md).** No setting shows it. An execution node of another chain refuses the blocks |
 | `unsafe_publishing`, `trusted_clients`, `TOLLGATE_TRUSTED_CLIENTS` | Let that relay's node broadcast a cheating proposer's invalid block, and so show a payload | **Left.** They describe the member's own node, which no other member can check. They spend no stake, and `doctor` warns of the first |
 | `beacon_nodes`, and so the chain's parameters | Another chain fails the handshake. Wrong attributes or a wrong head lose the vote | Harmless in a minority. No file sets a chain parameter |
 | `[[builders]]`, `blocked` | List or block a builder about which nothing was ever decided, as a relay starts on version 1 with an empty folder, or in a network with no decisions | They count only if [a quorum's files have the same](bugs/one-file-decides.md) |

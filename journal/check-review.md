@@ -910,3 +910,7 @@ In `mutants_feed_test.go`, the mutant of `gossip/chain.go` that ignores a parent
 ## Time to claim in a short slot
 
 `demandAuction` now puts off its slot's attestations if under two round trips are left, and demands the same deliveries ([why](bugs/short-slots-in-the-simulator.md)). This awaits a second reader.
+
+## Second opinions (J1)
+
+J1's test is a plain one. Its block now takes stake, is asked for as a proposer would, and fools one region's simulator from the start. It drops the `available` violations of its refusals, since P2 leaves no other answer. This awaits a second reader.

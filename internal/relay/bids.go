@@ -183,7 +183,7 @@ func (r *Relay) newValidation() *validation.Pipeline {
 		return voters
 	})
 	if r.simulator != nil {
-		p.Simulate, p.Covers = r.simulations.Validate, r.covers
+		p.Simulate, p.Covers = r.simulate, r.covers
 	}
 	return p
 }

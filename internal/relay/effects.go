@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/lanes"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/notices"
+	"github.com/tollgate-relay/tollgate/internal/core/opinions"
 	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
@@ -53,6 +54,8 @@ func (r *Relay) perform(effect host.Effect) {
 		r.repairer.Joined()
 	case membership.Review:
 		go r.review(e)
+	case opinions.Simulate:
+		go r.giveOpinion(e)
 	case collateral.Lien:
 		go r.takeLien(e)
 	case collateral.Discharge:

@@ -56,6 +56,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 			Lodged:          r.lodged,
 			Liens:           r.liens,
 			Grounds:         r.groundsOnceStarted,
+			TakesStake:      r.takesStake,
 			CloseAt:         r.closeAt,
 			HasBuilderKey:   r.signsEnvelopes,
 			BytesPerSecond:  r.setup.Relay.BulkMbit * 1_000_000 / 8 / bulkShare,

@@ -1,18 +1,20 @@
-# J1: one simulator's word can spend stake (open)
+# J1: one simulator's word can spend stake (fixed)
 
 **Found by** a tester (a model), on five running relays. One relay's `simulators` named a server that passes any block. An invalid block won there, 0.4 ETH of stake was lost, and the stake then stopped.
 A valid block that does not pay the wallet would not stop it, so that loss could repeat. That case was not run.
 
-**Cause.** Only the entry relay's simulator judges a block. No setting shows that a server is lax, so the [agreed settings](../agreed-settings.md) cannot cover it.
+**Cause.** Only the entry relay's simulator judged a block. No setting shows that a server is lax, so the [agreed settings](../agreed-settings.md) cannot cover it.
 
-None of these was built.
-
-| Option | Cost |
+| Option | Verdict |
 |---|---|
-| Another region simulates each staked bid before it is stored | Twice the simulations, and a crossing on every bid's path |
-| Another region simulates only the leader, and no bid is signed without its word | Less work, but the last best bid waits for it |
-| Relays probe their simulators with a block that must fail | Nothing on the bid's path. It finds a server that passes everything, but not one with a narrow fault |
+| Another region simulates each staked bid before it is stored, or called valid | An invalid block is never saved. But a crossing and a run are on every bid's path |
+| The relay that signs simulates the leader | Two regions of five may lack the payload, every region runs every leader, and the run starts only once the bid leads |
+| Relays probe their simulators with a block that must fail | It finds a server that passes everything, but not one with a narrow fault |
+| **The nearest other holder runs the block as its copy comes, and nothing is signed without two regions' word** | Chosen. The others were judged on paper |
 
-The first two change the bid's path, so the fix waits for that path's redesign.
+**Why `Valid` is no opinion.** A relay skips its run if it hears that the bid has passed elsewhere, and then says `Valid` itself. One lax simulator would so count twice for a bid that enters two regions. Only a relay whose own region ran the block speaks.
 
-**Test.** `TestNoBlockIsSignedForOnOneSimulatorsWord`.
+**Cost.** A staked bid is simulated twice. The second run takes no turn, since the line holds a bid back while a better one is valid, and a date may still name it.
+A firm bid that only one region passes is still saved, and P2 then forbids a lower header. So a lax simulator can still cost a slot's sale, but no stake. Two regions that name one server count as two.
+
+**Tests.** `TestNoBlockIsSignedForOnOneSimulatorsWord` and three more stories, with six mutants. `TestASimulatorThatOverlooksAFlawCostsNoStake` shows it on running relays.

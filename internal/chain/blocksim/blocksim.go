@@ -42,6 +42,8 @@ type Block struct {
 	Network uint64
 	// MustRun is set if the bid needs a verdict even once it is beaten, since it may have been sold.
 	MustRun bool
+	// Started, if set, is called as a Queue runs the block, and Passed if its region's own simulator has passed it.
+	Started, Passed func()
 }
 
 // Simulator is a set of nodes that simulate blocks. It is safe for concurrent use.

@@ -67,7 +67,10 @@ func (q *Queue) Validate(ctx context.Context, block Block) error {
 	t := q.newTurn(block)
 	progress, err := t.await(ctx, &block)
 	switch {
-	case errors.Is(err, errPassedElsewhere) || progress.Verdict.Passed:
+	case progress.Verdict.Passed:
+		tell(block.Passed)
+		return nil
+	case errors.Is(err, errPassedElsewhere):
 		return nil
 	case errors.Is(err, replication.Outbid):
 		return replication.Outbid
@@ -79,6 +82,7 @@ func (q *Queue) Validate(ctx context.Context, block Block) error {
 	q.simulator.logger.Debug("simulating", "block", block.Bid.Rank.BlockHash.String(), "believed", block.Believed)
 	updates := make(chan turns.Progress, 2)
 	go t.hold(context.WithoutCancel(ctx), updates)
+	tell(block.Started)
 	// A node goes on with a block whose caller has left, so one that is beaten now still keeps its place.
 	err = q.simulator.validate(ctx, block, sync.OnceFunc(func() { updates <- turns.Progress{Stage: turns.Aside} }))
 	verdict := turns.Verdict{Passed: err == nil}
@@ -86,7 +90,16 @@ func (q *Queue) Validate(ctx context.Context, block Block) error {
 		verdict.Objection, verdict.Cause = refusal.Detail, refusal.Cause
 	}
 	updates <- turns.Progress{Stage: turns.Ended, Verdict: verdict}
+	if verdict.Passed {
+		tell(block.Passed)
+	}
 	return err
+}
+
+func tell(listener func()) {
+	if listener != nil {
+		listener()
+	}
 }
 
 // turn is one bid's dealings with a desk.

@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/opinions"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/tips"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
@@ -56,6 +57,8 @@ type Server struct {
 	whyNotDeliver func(auction.Slot) *auction.Refusal
 	// Notes must be set if any bid Raises.
 	Notes Notes
+	// Opinions must be replaced if any bid takes stake.
+	Opinions *opinions.Panel
 
 	waiting []*request
 	// leaders has, for each slot and parent, the bid last announced as Leading, or a cut with the key of the auction that was Vacant.
@@ -79,7 +82,7 @@ func (s *Server) hasWaited(r *request, limit time.Duration) bool {
 
 // New returns a server with nobody waiting.
 func New(h *host.Host, w *window.Window, g *gossip.Gossip, foreign func(auction.Slot) bool, whyNotDeliver func(auction.Slot) *auction.Refusal) *Server {
-	return &Server{host: h, window: w, gossip: g, foreign: foreign, whyNotDeliver: whyNotDeliver, leaders: map[auction.Key]*auction.Bid{}}
+	return &Server{host: h, window: w, gossip: g, foreign: foreign, whyNotDeliver: whyNotDeliver, Opinions: &opinions.Panel{}, leaders: map[auction.Key]*auction.Bid{}}
 }
 
 // Ask answers a query, now or within proofPatience.
@@ -197,6 +200,7 @@ func (s *Server) announceLeader(a *window.Auction) {
 			h.Emit(Vacant{Key: a.Key})
 		} else {
 			h.Emit(Leading{Bid: winner})
+			s.Opinions.Leads(winner)
 		}
 	}
 }

@@ -21,6 +21,7 @@ var (
 	forgotten = auction.Refuse(auction.Unavailable, "this relay no longer knows the winner at the request's date: the request came late or from a slow clock, the relay was held up, or the voters in its reach differed")
 	passed    = auction.Refuse(auction.Unavailable, "this relay was too slow to serve the winner at the request's date, and a better bid has fallen due since")
 	withdrawn = auction.Refuse(auction.Unavailable, "the winner at the request's date may have been replaced")
+	unbacked  = auction.Refuse(auction.Unavailable, "the best bid takes stake, and the simulators of two regions have not passed it")
 	unnoted   = auction.Refuse(auction.Unavailable, "too few regions answered to note at which value this block is offered")
 )
 
@@ -132,9 +133,16 @@ func (v view) isFresh(bid *auction.Bid) bool {
 	return known && v.freshAsOf != nil && v.freshAsOf(v.key.Slot, beaten-1)
 }
 
-// awaitsNote reports whether a request cannot have a bid until a quorum has noted that, and sees to it.
-func (s *Server) awaitsNote(r *request, bid *auction.Bid) bool {
-	return r.ToSign && bid != nil && bid.Raises && !s.Notes.MayServe(bid)
+// awaits says what a request lacks before it can have a bid, and seeks it: a quorum's note, or a second simulator's opinion.
+func (s *Server) awaits(r *request, bid *auction.Bid) *auction.Refusal {
+	switch {
+	case !r.ToSign || bid == nil:
+	case bid.Raises && !s.Notes.MayServe(bid):
+		return unnoted
+	case !s.Opinions.MayServe(bid):
+		return unbacked
+	}
+	return nil
 }
 
 // nameWinner answers a query that the relay is fresh for, unless it must wait for proof.
@@ -146,14 +154,14 @@ func (s *Server) nameWinner(r *request, key auction.Key, held *register.Register
 	if r.Moment != nil {
 		bid, refusal = v.winner(*r.Moment)
 	} else {
-		if !v.mayKeep(r.chosen) && !s.awaitsNote(r, r.chosen) {
+		if !v.mayKeep(r.chosen) && s.awaits(r, r.chosen) == nil {
 			r.chosen = v.latest(r.Query)
 		}
 		bid = r.chosen
 	}
 	// A likely winner is noted while its proof comes. The answers may show that one which seems passed is not.
-	if s.awaitsNote(r, bid) && refusal != unproved {
-		if refusal = unnoted; !s.hasWaited(r, proofPatience) {
+	if lacks := s.awaits(r, bid); lacks != nil && refusal != unproved {
+		if refusal = lacks; !s.hasWaited(r, proofPatience) {
 			return false
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/agreement"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/opinions"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 )
 
@@ -18,6 +19,7 @@ type Snapshot struct {
 	// networkOffset is network time less monotonic time.
 	networkOffset time.Duration
 	words         *agreement.Words
+	backing       opinions.Backing
 	auctions      []servable
 }
 
@@ -37,7 +39,7 @@ type servable struct {
 // Snapshot returns the auctions that a proposer can be served from just now.
 func (s *Server) Snapshot() *Snapshot {
 	h := s.host
-	snapshot := &Snapshot{networkOffset: h.NetworkTime - h.Now, words: s.gossip.Visibility.Words()}
+	snapshot := &Snapshot{networkOffset: h.NetworkTime - h.Now, words: s.gossip.Visibility.Words(), backing: s.Opinions.Backing}
 	for _, a := range s.window.Auctions() {
 		lastCall := s.lastCall(a.Key.Slot)
 		if h.NetworkTime > lastCall {
@@ -112,7 +114,7 @@ func (s *Snapshot) Winner(q Query, now time.Duration) (bid *auction.Bid, answere
 			} else {
 				bid, refusal = v.winner(*q.Moment)
 			}
-			return bid, refusal == nil && (bid == nil || !bid.Raises || !q.ToSign)
+			return bid, refusal == nil && (bid == nil || !q.ToSign || !bid.Raises && s.backing.Backs(bid))
 		}
 	}
 	return nil, false

@@ -59,6 +59,10 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	case Validated:
 		e.Upload.Bid = n.delivery.Mark(e.Upload.Bid)
 		n.admission.Validated(e.Request, e.Upload, e.Refusal, e.Work)
+	case Simulating:
+		n.opinions.Running(e.Bid)
+	case Simulated:
+		n.opinions.Ran(e.Bid, e.Verdict)
 	case Persisted:
 		n.replication.Persisted(e.Persist, e.Synced)
 

@@ -73,6 +73,7 @@ func (n *Node) windowMoved() {
 	n.replication.Forget()
 	n.lanes.Forget()
 	n.collateral.Forget()
+	n.opinions.Forget()
 	n.delivery.Forget()
 	n.recovery.Save()
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/netclock"
 	"github.com/tollgate-relay/tollgate/internal/core/notices"
+	"github.com/tollgate-relay/tollgate/internal/core/opinions"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -47,6 +48,8 @@ type Config struct {
 	HasBuilderKey func() bool
 	// Grounds, if set, returns what is known against a bid. An offer has only its key and rank.
 	Grounds func(auction.Bid) delivery.Grounds
+	// TakesStake, if set, reports whether a bid's header is a debt. It must be safe for concurrent use.
+	TakesStake func(*auction.Bid) bool
 	// Covers, if set, reports whether a bid is within collateral that its builder may use.
 	Covers func(*auction.Rank) bool
 	// Lodged must be set with it: see delivery.Deliverer.
@@ -92,6 +95,7 @@ type Node struct {
 	collateral  *collateral.Keeper
 	gossip      *gossip.Gossip
 	headers     *headers.Server
+	opinions    *opinions.Panel
 	delivery    *delivery.Deliverer
 	recovery    *recovery.Recovery
 	handover    *handover.Handover
@@ -125,7 +129,8 @@ func New(config Config, now Time) *Node {
 	n.gossip = gossip.New(h, n.window, n.clock, gossiped{n})
 	n.delivery = delivery.New(h, n.window, forDelivery{n})
 	n.headers = headers.New(h, n.window, n.gossip, n.foreign, n.delivery.WhyNotDeliver)
-	n.headers.Notes = n.delivery
+	n.opinions = opinions.New(h, n.window, forOpinions{n}, config.TakesStake)
+	n.headers.Notes, n.headers.Opinions = n.delivery, n.opinions
 	n.replication = replication.New(h, n.window, n.gossip.Visibility, forReplication{n}, config.BytesPerSecond)
 	n.lanes = lanes.New(h, n.window, forLanes{n})
 	if n.delivery.Lodged = config.Lodged; config.ChainSlot > 0 {
@@ -147,6 +152,7 @@ func (n *Node) tick() {
 	n.replication.Tick()
 	n.collateral.Tick()
 	n.lanes.Tick()
+	n.opinions.Tick()
 	n.headers.Update()
 	n.delivery.Tick()
 }
@@ -182,6 +188,7 @@ func (n *Node) handle(from host.Route, m message.Message) {
 		n.replication.Receive(from, m)
 		n.lanes.Receive(from, m)
 		n.admission.Receive(from, m)
+		n.opinions.Receive(from, m)
 		n.delivery.Receive(from, m)
 	}
 }

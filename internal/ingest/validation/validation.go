@@ -204,15 +204,24 @@ func (p *Pipeline) pass(upload *replication.Upload, carried payload.Payload, sta
 
 // Rerun simulates a stored bid that was sold with no verdict. Its proposer has signed its gas limit, whatever it has registered since.
 func (p *Pipeline) Rerun(ctx context.Context, bid *auction.Bid, pieces payload.Payload, parentRoot auction.Hash) error {
-	header, err := eth.ParseHeader(bid)
+	block, err := StoredBlock(p.Network, bid, pieces, parentRoot)
 	if err != nil {
 		return err
 	}
+	return p.Simulate(ctx, block)
+}
+
+// StoredBlock is what a simulator needs of a bid whose other checks some relay has made.
+func StoredBlock(network *eth.Network, bid *auction.Bid, pieces payload.Payload, parentRoot auction.Hash) (blocksim.Block, error) {
+	header, err := eth.ParseHeader(bid)
+	if err != nil {
+		return blocksim.Block{}, err
+	}
 	trace := header.Trace()
-	return p.Simulate(ctx, blocksim.Block{
-		Bid: bid, GasUsed: trace.GasUsed, Fork: header.Fork, Upgrade: blocksim.UpgradeFor(p.Network, trace.Slot), Payload: pieces,
+	return blocksim.Block{
+		Bid: bid, GasUsed: trace.GasUsed, Fork: header.Fork, Upgrade: blocksim.UpgradeFor(network, trace.Slot), Payload: pieces,
 		ParentRoot: parentRoot, RegisteredGasLimit: trace.GasLimit, Wallet: trace.Wallet, Listed: true, MustRun: true,
-	})
+	}, nil
 }
 
 // isSecured reports whether a bid may be served while it is simulated. A block that is seen to pay can cost its proposer only by being invalid.

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -38,6 +39,8 @@ type bid struct {
 	overpays bool
 	// staked is set if it pays the wallet, and fitsOneBranch if another branch's preferences would rule it out.
 	staked, fitsOneBranch bool
+	// foolsOnly, if set, has the regions whose simulators overlook its flaw. passedBy are those that have run and passed it.
+	foolsOnly, passedBy roster.Regions
 	// doubted is set by a story that makes the bid unsellable.
 	doubted bool
 	// sequence is the highest that it has been sent with. Its payload does not show that.

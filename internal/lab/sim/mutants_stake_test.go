@@ -1,6 +1,12 @@
 package sim
 
 var stakeMutants = []mutant{
+	{"stake needs two regions' opinions", Seconded, "opinions/opinions.go", "needed = 2", "needed = 1"},
+	{"a refusal is no second opinion", Seconded, "opinions/opinions.go", "; verdict == Passed {", "; verdict != NoOpinion {"},
+	{"a snapshot signs for no stake on one opinion", Seconded, "headers/snapshot.go", " && s.backing.Backs(bid)", ""},
+	{"a proposer waits for the second opinion", Seconded, "headers/proof.go", "case !s.Opinions.MayServe(bid):", "case false:"},
+	{"the second opinion starts with the first", Available, "opinions/opinions.go", "p.Broadcast(nearest, ", "p.Broadcast(nil, "},
+	{"voters seek their leader's opinions", Available, "opinions/opinions.go", "p.Self.Voter && !p.MayServe(bid) {", "false {"},
 	{"a bid from the stake has a limit", Covered, "stake/stake.go", "min(maxBid, a.Free())", "a.Free()"},
 	{"the newest block's bid is owed", Covered, "stake/stake.go", "a.Awaited, a.Owed = &b, b.Value", "a.Awaited = &b"},
 	{"a missed payload's bid is owed", Covered, "stake/stake.go", "b.valueIf(b.Slot >= a.Settled)", "b.valueIf(b.Slot > cleared)"},

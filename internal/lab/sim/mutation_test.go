@@ -20,6 +20,12 @@ import (
 
 // stories names the test that catches a rule's mutant, where random seeds seldom do.
 var stories = map[string]string{
+	"stake needs two regions' opinions":                     "TestNoBlockIsSignedForOnOneSimulatorsWord",
+	"a refusal is no second opinion":                        "TestNoBlockIsSignedForOnOneSimulatorsWord",
+	"a snapshot signs for no stake on one opinion":          "TestNoBlockIsSignedForOnOneSimulatorsWord",
+	"a proposer waits for the second opinion":               "TestNoBlockIsSignedForOnOneSimulatorsWord",
+	"the second opinion starts with the first":              "TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting",
+	"voters seek their leader's opinions":                   "TestStakeIsSoldThoughTheSecondOpinionFails",
 	"a root is a parent of its own only on a quorum's word": "TestALateBlocksParentIsNotSoldOnOneNodesWrongAttributes",
 	"a refusal with no room for a ceiling is not final":     "TestARefusedLoweringEndsABidOnAParentThatOnlyItsOwnRelayKnows",
 	"a reply has the steps beneath a pledge":                "TestAStreamDropsAReplacedBidThoughAPledgeHidesItsReplacement",

@@ -8,23 +8,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 )
 
-func TestNoBlockIsSignedForOnOneSimulatorsWord(t *testing.T) {
-	var breach error
-	tell(t, func(s story) {
-		s.gloasFrom = 1
-		key := s.open(1)
-		s.runFor(time.Second)
-		b := s.save(key, 1, usEast)
-		b.flaw = reverts // as every simulator but its entry relay's would find
-		s.runUntil(s.slotStart(1))
-		if s.ledger.find(s.header(s.follower(tokyo), key).Bid) == b {
-			breach = errors.New("another region serves an invalid block that one simulator has passed")
-		}
-		s.violations, b.flaw = nil, nil // the checkers see that bug too
-	})
-	knownbug.Expect(t, "J1", breach)
-}
-
 // To the protocol a change-over is a restart, and a cut between the relays of the two releases.
 func TestAnEarlyHeaderIsDeliveredAcrossAChangeOver(t *testing.T) {
 	for name, strike := range map[string]func(s story, at *relay){

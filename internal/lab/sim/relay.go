@@ -17,6 +17,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/notices"
+	"github.com/tollgate-relay/tollgate/internal/core/opinions"
 	"github.com/tollgate-relay/tollgate/internal/core/peers"
 	"github.com/tollgate-relay/tollgate/internal/core/recovery"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
@@ -259,6 +260,8 @@ func (p *process) perform(effect host.Effect) {
 		p.checkRisen(e)
 	case membership.Joined, membership.Review:
 		p.tellRepair(e)
+	case opinions.Simulate:
+		p.world.after(0, func() { p.run(func() { p.giveOpinion(e, p.world.now+500*ms) }) })
 	case collateral.Lien:
 		p.takeLien(e)
 	case collateral.Discharge:

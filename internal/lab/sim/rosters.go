@@ -112,7 +112,7 @@ func (p *process) newEpochs() *membership.Epochs {
 		Node: node.Config{
 			Self: p.ID, SlotDuration: w.slotDuration, AttestationsDue: w.attestationsDue, PayloadDue: w.payloadDue,
 			Notices: p.loadNotices(), TablesWhole: p.tablesWhole, Covers: p.covers, Lodged: p.lodged, Liens: p.book.Liens,
-			Grounds:        p.grounds,
+			Grounds: p.grounds, TakesStake: w.takesStake,
 			ParentRootOf:   func(o auction.Opening) auction.Hash { return w.chain.on[o.Key].named },
 			BytesPerSecond: bytesPerSecond, ChainSlot: p.askSlotOnSale(), Seed: w.random.Uint64(), FoundBy: foundBy,
 		},

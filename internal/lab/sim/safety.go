@@ -254,6 +254,7 @@ func (w *world) checkHeader(p *process, q headers.Query, a host.Answer) {
 	}
 	if q.ToSign && a.Bid != nil {
 		w.checkDeliverable(p, key.Slot)
+		w.checkSeconded(p, w.ledger.find(a.Bid))
 	}
 	w.checkServed(p, key, q.ParentRoot, w.ledger.find(a.Bid))
 	w.checkReplacements(p, q, w.ledger.find(a.Bid))

@@ -180,7 +180,13 @@ func (u *upload) check() {
 				u.proved()
 			}
 		}
+		if b.staked {
+			u.step(node.Simulating{Bid: &b.Bid})
+		}
 		u.simulate(simulation, func() {
+			if b.staked {
+				u.opine(b)
+			}
 			if u.proved = func() { u.end(valid) }; u.unproven == 0 {
 				u.proved()
 			}

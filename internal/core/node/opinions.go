@@ -1,0 +1,25 @@
+package node
+
+import (
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/opinions"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
+)
+
+// Simulating says that this relay's simulator has begun on a bid that entered here.
+type Simulating struct{ Bid *auction.Bid }
+
+// Simulated is that simulator's verdict on such a bid, or on an opinions.Simulate.
+type Simulated struct {
+	Bid     *auction.Bid
+	Verdict opinions.Verdict
+}
+
+// forOpinions implements opinions.Node.
+type forOpinions struct{ n *Node }
+
+func (v forOpinions) Holders(slot auction.Slot) placement.Placement {
+	return v.n.replication.Choose(slot)
+}
+func (v forOpinions) TellFollowers(m message.Message) { v.n.gossip.TellFollowers(m) }

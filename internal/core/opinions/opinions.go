@@ -1,0 +1,209 @@
+// Package opinions sees that no stake is bid on one simulator's word.
+//
+// A signed bid of stake is a debt, whatever its block turns out to be. So its header is given out only once the simulators
+// of two regions have run the block and passed it. Being valid counts for neither, since a relay skips a run that another has made.
+//
+// The bid's path waits for none of this. As an entry relay's run starts, it asks the nearest holder in another region for the second,
+// and each tells every voter. If that fails, a relay that needs the bid asks all the holders. Opinions are kept in memory alone,
+// since a lost one can be formed again.
+package opinions
+
+import (
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
+)
+
+const (
+	needed = 2
+	// patience is how long the opinions that are on their way have, before all holders are asked.
+	patience = 100 * time.Millisecond
+	// leaderRounds is how often a voter asks for its leader's, while no proposer does.
+	leaderRounds = 3
+)
+
+// Simulate is an effect: this relay's simulator runs a block, once its copy has come. It ends in a Verdict.
+type Simulate struct {
+	Bid        *auction.Bid
+	ParentRoot auction.Hash
+}
+
+// Verdict is what this region's simulator made of a block.
+type Verdict uint8
+
+// A relay that lacks the block, or a working simulator, has no opinion.
+const (
+	NoOpinion Verdict = iota
+	Passed
+	Failed
+)
+
+// Node is what a Panel needs of the rest of its node.
+type Node interface {
+	// Holders returns those of a bid that enters here.
+	Holders(auction.Slot) placement.Placement
+	TellFollowers(message.Message)
+}
+
+// Backing says which bids have the opinions that they need. It never changes, so any goroutine may read it.
+type Backing struct {
+	staked func(*auction.Bid) bool
+	backed map[auction.Hash]auction.Slot
+}
+
+// Backs reports whether a bid, which may be nil, needs no further opinion. A pledge of stake is never sold at all.
+func (b Backing) Backs(bid *auction.Bid) bool {
+	if bid == nil || bid.Pledged || b.staked == nil || !b.staked(bid) {
+		return true
+	}
+	_, backed := b.backed[questionOf(bid)]
+	return backed
+}
+
+// questionOf covers what a bid's ID leaves out.
+func questionOf(bid *auction.Bid) auction.Hash {
+	return sha256.Sum256(slices.Concat(bid.ID[:], bid.Key.Attributes[:], bid.Header))
+}
+
+// Panel is one relay's share of that work.
+type Panel struct {
+	*host.Host
+	Backing
+	window *window.Window
+	node   Node
+
+	cases map[auction.Hash]*trial
+	// leaders are the bids that lead their auctions, and lack an opinion.
+	leaders []*auction.Bid
+}
+
+// trial is what a relay knows of one bid's opinions.
+type trial struct {
+	slot auction.Slot
+	by   roster.Regions
+	// asked is set while this relay's simulator has the block, and for good once it has refused it.
+	asked     bool
+	rounds    int
+	nextRound time.Duration
+}
+
+// New returns a panel that knows no opinion. staked, if set, must be safe for concurrent use.
+func New(h *host.Host, w *window.Window, node Node, staked func(*auction.Bid) bool) *Panel {
+	return &Panel{Host: h, Backing: Backing{staked: staked}, window: w, node: node, cases: map[auction.Hash]*trial{}}
+}
+
+func (p *Panel) trialOf(slot auction.Slot, question auction.Hash) *trial {
+	t := p.cases[question]
+	if t == nil {
+		if t = (&trial{slot: slot}); slot >= p.window.Oldest() {
+			p.cases[question] = t
+		}
+	}
+	return t
+}
+
+// Running takes the news that this relay's simulator has a bid that entered here, and asks for the second opinion.
+func (p *Panel) Running(bid *auction.Bid) {
+	if p.Backs(bid) {
+		return
+	}
+	var nearest []roster.RelayID
+	for _, group := range p.node.Holders(bid.Key.Slot) {
+		if p.Roster.RegionOf(group[0]) != p.Self.Region && (nearest == nil || p.RoundTripTo(group[0]) < p.RoundTripTo(nearest[0])) {
+			nearest = group[:1]
+		}
+	}
+	p.Broadcast(nearest, &message.Judge{Bid: *bid, Run: true})
+}
+
+// Ran takes the verdict of this relay's own simulator.
+func (p *Panel) Ran(bid *auction.Bid, verdict Verdict) {
+	if p.Backs(bid) {
+		return
+	}
+	question := questionOf(bid)
+	t := p.trialOf(bid.Key.Slot, question)
+	if t.asked = verdict != NoOpinion; verdict == Passed {
+		news := &message.Judged{Slot: t.slot, Question: question, By: t.by.With(p.Self.Region)}
+		p.merge(news)
+		p.Broadcast(p.Roster.AllVoters(), news)
+	}
+}
+
+func (p *Panel) merge(m *message.Judged) {
+	t := p.trialOf(m.Slot, m.Question)
+	t.by |= m.By
+	if _, backed := p.backed[m.Question]; backed || t.by.Len() < needed {
+		return
+	}
+	backed := map[auction.Hash]auction.Slot{m.Question: m.Slot}
+	maps.Copy(backed, p.backed)
+	p.backed = backed
+	p.node.TellFollowers(&message.Judged{Slot: m.Slot, Question: m.Question, By: t.by})
+	p.WakeAt(p.Now) // a proposer may be waiting
+}
+
+// Receive handles a message that concerns opinions, and ignores any other.
+func (p *Panel) Receive(from host.Route, m message.Message) {
+	switch m := m.(type) {
+	case *message.Judged:
+		p.merge(m)
+	case *message.Judge:
+		question := questionOf(&m.Bid)
+		t := p.trialOf(m.Bid.Key.Slot, question)
+		if t.by != 0 {
+			p.Send(from, &message.Judged{Slot: t.slot, Question: question, By: t.by})
+		}
+		if a := p.window.Find(m.Bid.Key); m.Run && a.IsOpen() && !t.asked && !t.by.Has(p.Self.Region) && t.by.Len() < needed {
+			t.asked = true
+			p.Emit(Simulate{Bid: &m.Bid, ParentRoot: a.ParentRoot})
+		}
+	}
+}
+
+// MayServe is Backs, but seeks the opinions that a bid lacks. It must then be asked again.
+func (p *Panel) MayServe(bid *auction.Bid) bool {
+	if p.Backs(bid) {
+		return true
+	}
+	switch t := p.trialOf(bid.Key.Slot, questionOf(bid)); {
+	case t.rounds == 0:
+		p.Broadcast(p.Roster.Voters(p.Self.Region), &message.Judge{Bid: *bid})
+		t.rounds, t.nextRound = 1, p.After(patience)
+	case p.Due(t.nextRound):
+		p.Canvass(&message.Judge{Bid: *bid, Run: true}, func(roster.RelayID) bool { return false }, t.rounds > 1)
+		t.rounds, t.nextRound = t.rounds+1, p.After(patience)
+	}
+	return false
+}
+
+// Leads has a voter seek a leader's opinions before any proposer asks, as one that asks only once could not wait for them.
+func (p *Panel) Leads(bid *auction.Bid) {
+	p.leaders = slices.DeleteFunc(p.leaders, func(last *auction.Bid) bool { return last.Key == bid.Key })
+	if !p.Backs(bid) && p.Self.Voter && !p.MayServe(bid) {
+		p.leaders = append(p.leaders, bid)
+	}
+}
+
+// Tick asks again for the leaders' opinions.
+func (p *Panel) Tick() {
+	p.leaders = slices.DeleteFunc(p.leaders, func(bid *auction.Bid) bool {
+		return bid.Key.Slot < p.window.Oldest() || p.trialOf(bid.Key.Slot, questionOf(bid)).rounds > leaderRounds || p.MayServe(bid)
+	})
+}
+
+// Forget drops the slots that have left the window.
+func (p *Panel) Forget() {
+	oldest := p.window.Oldest()
+	maps.DeleteFunc(p.cases, func(_ auction.Hash, t *trial) bool { return t.slot < oldest })
+	p.backed = maps.Clone(p.backed)
+	maps.DeleteFunc(p.backed, func(_ auction.Hash, slot auction.Slot) bool { return slot < oldest })
+}

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/opinions"
+)
+
+// Seconded says that no stake is bid on a block until the simulators of two regions have passed it.
+const Seconded Property = "stake-seconded"
+
+func (w *world) takesStake(offered *auction.Bid) bool {
+	b := w.ledger.bids[offered.ID]
+	return b != nil && b.staked
+}
+
+// opine has the region's simulator give its verdict on a block that takes stake.
+func (p *process) opine(b *bid) {
+	verdict := opinions.Failed
+	if b.flaw == nil && (b.foolsOnly == 0 || b.foolsOnly.Has(p.Region)) {
+		verdict, b.passedBy = opinions.Passed, b.passedBy.With(p.Region)
+	}
+	p.step(node.Simulated{Bid: &b.Bid, Verdict: verdict})
+}
+
+// giveOpinion does as a relay does: it waits for its copy, and takes no turn.
+func (p *process) giveOpinion(job opinions.Simulate, by time.Duration) {
+	w := p.world
+	switch b := p.payload(job.Bid.Ref()); {
+	case b != nil:
+		w.count("simulated: a second opinion")
+		w.after(w.between(w.simulation/2, w.simulation), func() { p.run(func() { p.opine(b) }) })
+	case w.now < by:
+		w.after(3*ms, func() { p.run(func() { p.giveOpinion(job, by) }) })
+	default:
+		p.step(node.Simulated{Bid: job.Bid})
+	}
+}
+
+func (w *world) checkSeconded(p *process, served *bid) {
+	if served == nil || !served.staked {
+		return
+	}
+	if w.count("checked: stake is seconded"); served.passedBy.Len() < 2 {
+		w.violate(Seconded, "%v signs for %v, which %d regions have passed", p, served, served.passedBy.Len())
+	}
+}

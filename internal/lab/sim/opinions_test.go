@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// tellOfStake opens an auction in Gloas, where a simulator takes up to 100 ms.
+func tellOfStake(t *testing.T, script func(story, auction.Key)) {
+	t.Helper()
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		s.gloasFrom, s.simulation = 1, 100*ms
+		key := s.open(1)
+		s.runFor(settleTime)
+		script(s, key)
+	})
+}
+
+// stake offers a bid of stake in some regions, and waits for it to be acknowledged.
+func (s story) stake(key auction.Key, wei uint64, foolsOnly roster.Regions, entries ...*relay) *bid {
+	b := s.newBid(key, wei, 1)
+	b.staked, b.foolsOnly = true, foolsOnly
+	for _, entry := range entries {
+		s.offer(b, entry)
+	}
+	s.runWhile(func() bool { return !b.acked() && b.refusal == nil })
+	require.Nil(s.t, b.refusal)
+	return b
+}
+
+// signedAt returns what a proposer gets, and how long it waits.
+func (s story) signedAt(r *relay, key auction.Key) (b *bid, waited time.Duration) {
+	asked, answered := s.now, false
+	s.query(r, headers.Query{Key: key, ToSign: true}, func(a host.Answer) { b, waited, answered = s.ledger.find(a.Bid), s.now-asked, true })
+	s.runWhile(func() bool { return !answered })
+	return b, waited
+}
+
+func TestNoBlockIsSignedForOnOneSimulatorsWord(t *testing.T) {
+	tellOfStake(t, func(s story, key auction.Key) {
+		// Two relays of one region are one opinion.
+		s.stake(key, 1, roster.Regions(0).With(usEast), s.follower(usEast), s.voters(usEast)[1])
+		s.runFor(staleLimit)
+		for region := range s.roster.Regions() {
+			signed, _ := s.signedAt(s.follower(region), key)
+			require.Nil(t, signed)
+		}
+		// No right answer is left: the bid is firm and acknowledged, so P2 forbids a lower one.
+		s.violations = slices.DeleteFunc(s.violations, func(v Violation) bool { return v.Property == Available })
+		better := s.stake(key, 2, 0, s.follower(usEast))
+		s.runFor(staleLimit)
+		signed, _ := s.signedAt(s.follower(tokyo), key)
+		require.Same(t, better, signed)
+	})
+}
+
+func TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting(t *testing.T) {
+	tellOfStake(t, func(s story, key auction.Key) {
+		for entry := range s.roster.Regions() {
+			b := s.stake(key, uint64(entry)+1, 0, s.follower(entry))
+			s.runFor(50 * ms)
+			for _, r := range s.relays {
+				signed, waited := s.signedAt(r, key)
+				require.Same(t, b, signed)
+				if waited > 0 {
+					s.violate(Available, "a proposer at %v waited %v for a second opinion", r, waited)
+				}
+			}
+			require.Equal(t, 2, b.passedBy.Len())
+		}
+	})
+}
+
+func TestStakeIsSoldThoughTheSecondOpinionFails(t *testing.T) {
+	for name, strike := range map[string]func(s story) (passedOnlyBy roster.Regions){
+		"the nearest region refuses the block": func(story) roster.Regions { return roster.Regions(0).With(euWest).With(usEast) },
+		"it has just died": func(s story) roster.Regions {
+			for _, r := range s.list(in(euNorth)) {
+				s.stop(r, crash, time.Minute)
+			}
+			return 0
+		},
+		"the verdicts are lost": func(s story) roster.Regions {
+			s.storm(weather{loss: 1, kinds: []reflect.Type{reflect.TypeFor[*message.Judged]()}}, 250*ms)
+			return 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tellOfStake(t, func(s story, key auction.Key) {
+				b := s.stake(key, 1, strike(s), s.follower(euWest))
+				s.runFor(600 * ms)
+				signed, waited := s.signedAt(s.follower(tokyo), key)
+				require.Same(t, b, signed)
+				if waited > 10*ms {
+					s.violate(Available, "a proposer waited %v for opinions that the voters could have sought", waited)
+				}
+			})
+		})
+	}
+}
+
+func TestStakeIsSoldThoughEveryRelayHasForgottenItsOpinions(t *testing.T) {
+	tellOfStake(t, func(s story, key auction.Key) {
+		b := s.stake(key, 1, 0, s.follower(euWest))
+		for _, r := range s.relays {
+			s.stop(r, crash, 100*ms)
+		}
+		s.runFor(2 * time.Second)
+		signed, _ := s.signedAt(s.follower(tokyo), key)
+		require.Same(t, b, signed)
+	})
+}
