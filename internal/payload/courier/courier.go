@@ -60,6 +60,8 @@ type Courier struct {
 	credits map[auction.PublicKey]int
 	// assemblies are the lists of pieces that are awaited, oldest first.
 	assemblies []*assembly
+	// held has the copies that wait for farther ones, oldest first.
+	held []heldBack
 	// gathering is scratch space for one of them.
 	gathering payload.Payload
 	// Peers' requests are waiting for room, oldest first, or have an answer on its way.

@@ -44,7 +44,7 @@ func (c *Courier) Receive(now time.Duration, from roster.RelayID, m *Message) {
 		return
 	}
 	head := Message{Slot: m.Slot, Urgency: m.Urgency}
-	c.forward(head, *m.Chunk, m.Chunk.Route.Next(c.self))
+	c.pass(now, from, head, m.Chunk)
 	if manifest := m.Chunk.Manifest; manifest != nil {
 		c.begin(now, &assembly{origin: manifest.Origin, head: head, ref: new(manifest.Bid.Ref()), keys: manifest.Pieces, askAt: now + Grace,
 			done: func(pieces []*record) { c.complete(manifest, pieces) }})
@@ -121,15 +121,19 @@ func (c *Courier) announce(m *Manifest, newBytes int) {
 // NextWake returns when a Tick is due.
 func (c *Courier) NextWake() time.Duration {
 	wake := time.Duration(math.MaxInt64)
+	if len(c.held) > 0 {
+		wake = c.held[0].due
+	}
 	for _, a := range c.assemblies {
 		wake = min(wake, a.askAt)
 	}
 	return wake
 }
 
-// Tick asks for the pieces that have not come.
+// Tick sends what was held back, and asks for the pieces that have not come.
 func (c *Courier) Tick(now time.Duration) {
 	defer c.trim()
+	c.release(func(h heldBack) bool { return h.due <= now })
 	c.assemble(now)
 	c.assemblies = slices.DeleteFunc(c.assemblies, func(a *assembly) bool {
 		if now-a.advanced >= lifetime {

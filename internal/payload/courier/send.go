@@ -138,6 +138,15 @@ func (c *Courier) with(others placement.Placement) []roster.RelayID {
 
 // forward keeps a chunk's pieces, and sends each branch those that any of its relays lacks.
 func (c *Courier) forward(head Message, chunk Chunk, branches []placement.Placement) {
+	for _, copied := range c.copies(head, chunk, branches) {
+		c.transmit(copied)
+	}
+}
+
+func (c *Courier) transmit(m *Message) { c.outside.Transmit(m.Chunk.Route.Head(), m, nil) }
+
+// copies is forward, but leaves the sending to its caller.
+func (c *Courier) copies(head Message, chunk Chunk, branches []placement.Placement) (copies []*Message) {
 	records := make([]*record, len(chunk.Pieces))
 	for i, piece := range chunk.Pieces {
 		records[i] = c.keep(head.Slot, piece)
@@ -152,12 +161,13 @@ func (c *Courier) forward(head Message, chunk Chunk, branches []placement.Placem
 		if len(lacking) > 0 || chunk.Manifest != nil {
 			m := head
 			m.Chunk = &Chunk{Route: branch, Reaches: chunk.Reaches, Manifest: chunk.Manifest, Pieces: lacking}
-			c.outside.Transmit(branch.Head(), &m, nil)
+			copies = append(copies, &m)
 		}
 	}
 	for _, r := range records {
 		r.noteAt(chunk.Reaches, head.Urgency)
 	}
+	return copies
 }
 
 // lacking returns the pieces that are not believed to be at every one of some relays.
