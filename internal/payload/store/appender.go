@@ -9,7 +9,7 @@ import (
 const (
 	// blockSize aligns every record, so that no write touches a block that holds an acknowledged bid.
 	blockSize = 4096
-	// bufferSize lets nearly every group of bids go in one write.
+	// bufferSize lets nearly every group of bids go in one write. It is also the size of a huge page.
 	bufferSize = 2 << 20
 )
 
@@ -23,9 +23,17 @@ type appender struct {
 }
 
 func newAppender() *appender {
-	memory := make([]byte, bufferSize+blockSize)
-	skip := -uintptr(unsafe.Pointer(&memory[0])) % blockSize //nolint:gosec // a direct write needs aligned memory
-	return &appender{buffer: memory[skip : skip : skip+bufferSize]}
+	a := new(appender)
+	if a.buffer = hugePage(a); a.buffer == nil {
+		a.buffer = aligned(make([]byte, bufferSize+blockSize), blockSize)
+	}
+	return a
+}
+
+// aligned returns an empty buffer in some memory, at a multiple of a size, as a direct write needs.
+func aligned(memory []byte, size uintptr) []byte {
+	skip := -uintptr(unsafe.Pointer(&memory[0])) % size //nolint:gosec // only its address is read
+	return memory[skip : skip : skip+bufferSize]
 }
 
 func (a *appender) start(file vfs.File, offset uint32) {

@@ -7,3 +7,5 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 func bypassCache(vfs.File) {}
 
 func evict(vfs.File) {}
+
+func hugePage(*appender) []byte { return nil }
