@@ -26,10 +26,10 @@ func (o *outbox) take() (to []roster.RelayID) {
 }
 
 func TestNeighboursGetTheirStripesAfterOtherRegions(t *testing.T) {
-	out, p := new(outbox), numbered(3)
+	out, p := new(outbox), numbered(10)
 	c := New(1, out, 1<<20)
 	stripe := func(now time.Duration, from roster.RelayID, piece int, route placement.Placement) []roster.RelayID {
-		c.Receive(now, from, &Message{Chunk: &Chunk{Route: route, Pieces: p[piece:][:1]}})
+		c.Receive(now, from, &Message{Chunk: &Chunk{Route: route, Pieces: p[2*piece:][:2]}})
 		return out.take()
 	}
 	require.Equal(t, []roster.RelayID{20, 10}, stripe(0, 0, 0, placement.Placement{{1, 2}, {10, 11}, {20}}))
@@ -38,6 +38,7 @@ func TestNeighboursGetTheirStripesAfterOtherRegions(t *testing.T) {
 
 	c.Receive(2*time.Millisecond, 0, manifestOf(p))
 	require.Equal(t, []roster.RelayID{2}, out.take(), "only its own sender's upload has ended")
+	require.Equal(t, []roster.RelayID{10, 2}, stripe(3*time.Millisecond, 0, 3, placement.Placement{{1, 2}, {10}}), "its manifest has overtaken it")
 	require.Equal(t, time.Millisecond+neighboursWait, c.NextWake())
 	c.Tick(c.NextWake())
 	require.Equal(t, []roster.RelayID{3}, out.take())

@@ -65,7 +65,8 @@ func TestPiecesTravelWhileTheRestIsUploaded(t *testing.T) {
 		b := builder.Block(7, builder.Pieces(250, 1000))
 		var left int
 		relays[entryRelay].Use(func(c *courier.Courier) { left = c.Forward(7, threeRegions, b.Payload) })
-		assert.InEpsilon(t, 12*b.Payload.Size(), w.run(3*hop), 0.01)
+		assert.InEpsilon(t, 9*b.Payload.Size(), w.run(3*hop), 0.01, "other regions first")
+		assert.InEpsilon(t, 3*b.Payload.Size(), w.run(2*hop), 0.01, "then the neighbours")
 		assert.Equal(t, b.Payload.Size(), left)
 		_, _, err := relays[holder].Payload(b.Ref())
 		require.ErrorIs(t, err, store.ErrNotFound, "pieces are not yet a bid")
