@@ -38,7 +38,7 @@ func (r *Relay) PaymentTerms(slot auction.Slot, proposer auction.PublicKey) *eth
 func (r *Relay) gossipBids(ctx context.Context) {
 	crier := onchain.Crier{
 		Accounts: r.treasury.Accounts, Now: r.networkTime, Monotonic: sinceBoot, RosterOf: r.rosterOf,
-		Serves: r.sells, Header: r.firmHeader, Publish: r.beacon.PublishBid, Log: r.log,
+		OnSale: r.headers.snapshot.Load, Header: r.firmHeader, Publish: r.beacon.PublishBid, Log: r.log,
 	}
 	crier.Run(ctx)
 }

@@ -6,8 +6,3 @@ import "github.com/tollgate-relay/tollgate/internal/core/auction"
 func (r *Relay) Serves(key auction.Key) bool {
 	return r.headers.snapshot.Load().Serves(key, sinceBoot())
 }
-
-// sells adds the auctions that only a proposer which names their root is served from.
-func (r *Relay) sells(key auction.Key) bool {
-	return r.headers.snapshot.Load().Sells(key, sinceBoot())
-}

@@ -12,7 +12,8 @@ import (
 // those bids is a turn, which the slot's roster gives to one voter. That takes no messages, and so holds in a partition.
 
 // turnLeads say how long before its slot each turn comes, in milliseconds. A small stake gets only the first few.
-var turnLeads = [...]int64{500, 250, 1000, 100, 375, 750, 175, 2000}
+// The first reaches any proposer by its slot's start, and the second a near one. Those after the start are for proposers that wait.
+var turnLeads = [...]int64{500, 120, 250, -200, -50, -400, -300, -500, 35, -125, 185, -450, -250, 1000, -350, -750}
 
 // BidLimit is at most the consensus specs' get_builder_bid_limit, since Owed is at least what is pending.
 func (a Account) BidLimit() int {
@@ -56,7 +57,7 @@ func NewTurns(self roster.RelayID, slotDuration time.Duration) *Turns {
 
 // InSeason reports whether any turn can be taken so long before a slot. Gossip ignores a bid until a quarter of a slot is left.
 func (t *Turns) InSeason(untilSlot time.Duration) bool {
-	return untilSlot <= t.slotDuration/5 && -untilSlot < t.slotDuration/24
+	return untilSlot <= t.slotDuration/5 && -untilSlot < min(time.Second, t.slotDuration/4)
 }
 
 // UntilSeason returns how long no turn can be taken for any slot, at a time into one.

@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 	// preferencesAhead is how many slots before its auction a proposer's preferences are sent, once.
 	preferencesAhead = 2
 	// gossipTime is how long a Gloas block takes to reach the other nodes.
-	gossipTime = 100 * time.Millisecond
+	gossipTime = history.GossipTime
 )
 
 // importedBlock is a Gloas block that somebody has published.

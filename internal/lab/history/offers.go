@@ -1,5 +1,10 @@
 package history
 
+import "time"
+
+// GossipTime is how long the scripted chain takes to bring a bid or a block to its other nodes.
+const GossipTime = 100 * time.Millisecond
+
 // Offer is a bid that a relay sent without a request for it: a message on a bid stream, or one for the gossip network.
 type Offer struct {
 	// From is the relay of a stream, or the region whose beacon node was given the bid.

@@ -49,6 +49,7 @@ type Report struct {
 	Publish       Latency  `json:"publish_ms"`
 
 	Sales      Sales      `json:"sales"`
+	Gossip     *Gossip    `json:"gossip,omitempty"`
 	Agreement  Agreement  `json:"agreement"`
 	ValueShare ValueShare `json:"value_share"`
 	Refusals   Refusals   `json:"refusals"`
@@ -77,6 +78,7 @@ func Build(h *history.History) *Report {
 		Ping:              pingTimes(x),
 		PromptHeaders:     ratio(float64(headers.upTo(promptHeader)), float64(headers.total())),
 		Sales:             sales(x),
+		Gossip:            gossip(x),
 		Agreement:         agreement(x),
 		ValueShare:        valueShare(x),
 		Refusals:          refusals(x),

@@ -57,6 +57,9 @@ func (r *Report) targets(x *evidence.Index) []Target {
 	if r.Replacing != nil {
 		targets = slices.Replace(targets, 0, 1, r.Replacing.targets(targets[0].Limit)...)
 	}
+	if r.Gossip != nil {
+		targets = append(targets, atLeast("Value gossiped, mean", percent(&r.Gossip.Share), 99, unitPercent))
+	}
 	if faults.Healthy() {
 		targets = append(targets, atMost("Signed block to published block p99", r.Publish.p99(), 200, unitMillis))
 	}

@@ -45,6 +45,9 @@ func (r *Report) Summary() string {
 	if sold := r.Sales.Summary(); sold != "" {
 		fmt.Fprintln(text, sold)
 	}
+	if r.Gossip != nil {
+		fmt.Fprintln(text, r.Gossip.summary(r.Slots))
+	}
 	fmt.Fprintln(text, r.Refusals.Summary())
 	if len(r.Targets) > 0 {
 		met := evidence.Filter(r.Targets, func(t Target) bool { return t.Value != nil && !t.Missed })

@@ -35,7 +35,7 @@ func (s *stakeWorld) gossipOn(b *beaconBlock, account stake.Account) {
 	m := s.newMarket(newDice(uint64(b.balance) + uint64(b.Slot)))
 	limit := int((b.balance - min(b.balance, ourShare(b.pending...)+ourShare(b.queued...))) / 1e9)
 	faulty, heard := m.luck.chance(0.7), 0
-	for now, value := -marketSlot/3, stake.Gwei(0); now < marketSlot/6; now += marketTick {
+	for now, value := -marketSlot/3, stake.Gwei(0); now < marketSlot/4; now += marketTick {
 		if faulty {
 			m.disturb(now)
 		}

@@ -9,12 +9,16 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/stake"
 )
 
 // cryEvery is how often a relay looks for its turn, and winnerPatience how long it then waits to be sure of the winner.
-const cryEvery, winnerPatience = 20 * time.Millisecond, 200 * time.Millisecond
+const cryEvery, winnerPatience = 10 * time.Millisecond, 200 * time.Millisecond
+
+// pqSigningTime brings each turn forward from Izar on. Three signatures in four take less.
+const pqSigningTime = 30 * time.Millisecond
 
 // Crier offers the best bid on the gossip network, for proposers that list no builder.
 type Crier struct {
@@ -24,8 +28,8 @@ type Crier struct {
 	Monotonic func() time.Duration
 	// RosterOf returns the roster that serves a slot, or nil if this relay is not in it.
 	RosterOf func(auction.Slot) *roster.Roster
-	// Serves reports whether an auction is the one on sale.
-	Serves func(auction.Key) bool
+	// OnSale returns the auctions that the relay could sell just now.
+	OnSale func() *headers.Snapshot
 	// Header gives the best firm bid as a proposer would get it, so a gossiped bid keeps every promise that a served one does.
 	Header  func(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error)
 	Publish func(context.Context, *eth.SignedBuilderBid) error
@@ -36,7 +40,13 @@ type Crier struct {
 func (c *Crier) Run(ctx context.Context) {
 	id := c.Accounts.id
 	turns, started := stake.NewTurns(c.Accounts.self, id.Network.SlotDuration), c.Monotonic()
-	untilSlot := func(au *audit) time.Duration { return id.Network.SlotStart(au.key.Slot).Sub(c.Now()) }
+	untilSlot := func(au *audit) time.Duration {
+		until := id.Network.SlotStart(au.key.Slot).Sub(c.Now())
+		if id.Network.InIzar(au.key.Slot) {
+			until -= pqSigningTime
+		}
+		return until
+	}
 	occasion := func(au *audit) stake.Occasion {
 		return stake.Occasion{
 			Topic:  stake.Topic{Slot: au.key.Slot, Parent: au.key.Parent, ParentRoot: au.root},
@@ -47,7 +57,7 @@ func (c *Crier) Run(ctx context.Context) {
 	defer posts.Wait()
 	for range wait.Every(ctx, cryEvery) {
 		for _, au := range c.Accounts.find(func(au *audit) bool { return au.account != nil }) {
-			if !id.policy(au.key.Slot).GossipsBids() || !turns.InSeason(untilSlot(&au)) || !c.Serves(au.key) || !turns.Has(occasion(&au)) {
+			if !id.policy(au.key.Slot).GossipsBids() || !turns.InSeason(untilSlot(&au)) || !c.OnSale().Sells(au.key, c.Monotonic()) || !turns.Has(occasion(&au)) {
 				continue
 			}
 			// Only a served bid shows that this relay has the slot's true roster, so the occasion is read again.
@@ -64,10 +74,13 @@ func (c *Crier) Run(ctx context.Context) {
 func (c *Crier) stakedWinner(ctx context.Context, au *audit) *eth.SignedBuilderBid {
 	ctx, cancel := context.WithTimeout(ctx, winnerPatience)
 	defer cancel()
-	if bid, err := c.Header(ctx, au.key.Bare(), &au.root, au.proposer, time.Time{}); err == nil && bid != nil && bid.Staked {
-		return bid
+	before := c.OnSale()
+	bid, err := c.Header(ctx, au.key.Bare(), &au.root, au.proposer, time.Time{})
+	// A slow signature may outlast the winner's freshness, or its parent. It is kept for the next look.
+	if now := c.Monotonic(); err != nil || bid == nil || !bid.Staked || !before.Sells(au.key, now) || !c.OnSale().Sells(au.key, now) {
+		return nil
 	}
-	return nil
+	return bid
 }
 
 func (c *Crier) publish(ctx context.Context, bid *eth.SignedBuilderBid) {
