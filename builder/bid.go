@@ -150,7 +150,7 @@ func (a Answer) BeatenOn() (root Hash, named bool) {
 }
 
 // Terms say whether the relay takes Blobs ahead from the builder, whether it has the builder's
-// consent to FirmBids on record, and in Forks the first slot of each fork, by name.
+// consent to FirmBids or FirmBefore on record, and in Forks the first slot of each fork, by name.
 type Terms = stream.Terms
 
 // TopBid is the bid that a relay would serve for one slot and parent. Its

@@ -72,11 +72,12 @@ type buildersAddCmd struct {
 	Name       string           `help:"What to call the builder."`
 	MaxBid     *config.Ether    `name:"max-bid-eth" placeholder:"ETH" help:"The most that it may bid at a relay with no simulator. The default is 1."`
 	FirmBids   bool             `help:"The builder has agreed that no bid of its can be cancelled."`
+	FirmBefore config.Lead      `placeholder:"TIME" help:"The builder has agreed that its bids are firm from this long before their slot, such as 1s, so that they can be gossiped."`
 	Collateral *config.Ether    `name:"collateral-eth" placeholder:"ETH" help:"What the builder has lodged with the co-op. Its bids up to this are served before they are simulated. None by default."`
 }
 
 func (c *buildersAddCmd) Run(ctx context.Context, group *buildersCmd) error {
-	builder := config.Builder{Name: c.Name, Key: c.Key, MaxBid: c.MaxBid, FirmBids: c.FirmBids, Collateral: c.Collateral}
+	builder := config.Builder{Name: c.Name, Key: c.Key, MaxBid: c.MaxBid, FirmBids: c.FirmBids, FirmBefore: c.FirmBefore, Collateral: c.Collateral}
 	return group.send(ctx, status.BuilderCommand{Action: "add", Builder: builder})
 }
 

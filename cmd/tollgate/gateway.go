@@ -36,14 +36,15 @@ type gatewayRelays struct {
 
 type gatewayRunCmd struct {
 	gatewayRelays
-	SendTo       int        `default:"1" env:"TOLLGATE_SEND_TO" placeholder:"N" help:"Send each bid to the first N relays that work."`
-	Listen       string     `default:"127.0.0.1:9065" env:"TOLLGATE_LISTEN" placeholder:"HOST:PORT" help:"Where the builder reaches the gateway, by default ${default}. Let nobody else reach it."`
-	TCPListen    string     `name:"tcp-listen" env:"TOLLGATE_TCP_LISTEN" placeholder:"HOST:PORT" help:"Also take bids here, in the TCP protocol of helix and ultra sound. Let nobody else reach it."`
-	KeyFile      []string   `default:"gateway-key.toml" env:"TOLLGATE_KEY_FILES" placeholder:"FILE" help:"What authorize made, by default ${default}. Repeat it for each of the builder's keys."`
-	BuilderKey   bool       `help:"Log in with the secret key in BUILDER_KEY, in place of a key file. An unlisted builder must."`
-	FirmBids     bool       `help:"Make every bid firm, even if it asks for cancellations or comes over TCP."`
-	PrivateBlobs bool       `env:"TOLLGATE_PRIVATE_BLOBS" help:"Send no blob ahead of its bid, since other listed builders could tell that it was sent."`
-	LogLevel     slog.Level `default:"info" env:"TOLLGATE_LOG_LEVEL" help:"One of debug, info, warn and error."`
+	SendTo       int         `default:"1" env:"TOLLGATE_SEND_TO" placeholder:"N" help:"Send each bid to the first N relays that work."`
+	Listen       string      `default:"127.0.0.1:9065" env:"TOLLGATE_LISTEN" placeholder:"HOST:PORT" help:"Where the builder reaches the gateway, by default ${default}. Let nobody else reach it."`
+	TCPListen    string      `name:"tcp-listen" env:"TOLLGATE_TCP_LISTEN" placeholder:"HOST:PORT" help:"Also take bids here, in the TCP protocol of helix and ultra sound. Let nobody else reach it."`
+	KeyFile      []string    `default:"gateway-key.toml" env:"TOLLGATE_KEY_FILES" placeholder:"FILE" help:"What authorize made, by default ${default}. Repeat it for each of the builder's keys."`
+	BuilderKey   bool        `help:"Log in with the secret key in BUILDER_KEY, in place of a key file. An unlisted builder must."`
+	FirmBids     bool        `help:"Make every bid firm, even if it asks for cancellations or comes over TCP."`
+	FirmBefore   config.Lead `env:"TOLLGATE_FIRM_BEFORE" placeholder:"TIME" help:"Make each bid firm from this long before its slot, such as 1s. Only firm bids reach proposers that list no builder."`
+	PrivateBlobs bool        `env:"TOLLGATE_PRIVATE_BLOBS" help:"Send no blob ahead of its bid, since other listed builders could tell that it was sent."`
+	LogLevel     slog.Level  `default:"info" env:"TOLLGATE_LOG_LEVEL" help:"One of debug, info, warn and error."`
 }
 
 func (c *gatewayRunCmd) Run(ctx context.Context) error {
@@ -52,7 +53,7 @@ func (c *gatewayRunCmd) Run(ctx context.Context) error {
 		return err
 	}
 	logger := slog.New(logging.LimitRepeats(serverLog(c.LogLevel).Handler()))
-	settings := gateway.Config{Relays: c.Relay, SendTo: c.SendTo, Logins: logins, PrivateBlobs: c.PrivateBlobs, Logger: logger}
+	settings := gateway.Config{Relays: c.Relay, SendTo: c.SendTo, Logins: logins, FirmBefore: c.FirmBefore.Duration, PrivateBlobs: c.PrivateBlobs, Logger: logger}
 	if c.TCPListen != "" {
 		if settings.TCP, err = gateway.Listen(ctx, c.TCPListen); err != nil {
 			return fmt.Errorf("%w: stop what holds the port, or change --tcp-listen", err)

@@ -20,16 +20,17 @@ type inService struct {
 	at     time.Time
 }
 
-func listsConsent(s *stream) bool { return s.Terms().FirmBids }
+func (o *offer) listsConsent(s *stream) bool { return s.Terms().FirmAt(o.untilSlot) }
 
 // consents reports whether a builder is listed for firm bids. A relay that is cut off keeps its
 // streams and their terms, however old. So unless all say yes, only one that is in service is believed.
-func (g *Gateway) consents(ctx context.Context, a *account, open []*stream) (bool, error) {
-	if !slices.ContainsFunc(open, func(s *stream) bool { return !listsConsent(s) }) {
+func (g *Gateway) consents(ctx context.Context, o *offer, open []*stream) (bool, error) {
+	a := o.account
+	if !slices.ContainsFunc(open, func(s *stream) bool { return !o.listsConsent(s) }) {
 		return true, nil
 	}
 	if known := a.inService.Load(); known != nil && time.Since(known.at) <= inServiceFor && known.stream.Err() == nil {
-		return listsConsent(known.stream), nil
+		return o.listsConsent(known.stream), nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, inServiceFor)
 	defer cancel()
@@ -41,7 +42,7 @@ func (g *Gateway) consents(ctx context.Context, a *account, open []*stream) (boo
 		return false, errConsentUnknown
 	}
 	a.inService.Store(&inService{serving, time.Now()})
-	return listsConsent(serving), nil
+	return o.listsConsent(serving), nil
 }
 
 func (g *Gateway) askStatus(l *link) error {

@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -32,6 +33,8 @@ type Config struct {
 	Logins []Login
 	// TCP, unless nil, is where Serve takes bids in the TCP protocol.
 	TCP net.Listener
+	// FirmBefore is the builders' consent that every bid is firm from so long before its slot. Zero is no consent.
+	FirmBefore time.Duration
 	// PrivateBlobs keeps blobs from being sent ahead, which other listed builders could notice.
 	PrivateBlobs bool
 	// BodyMemory bounds the bodies that have been read and await their answers. Zero means 192 MiB.

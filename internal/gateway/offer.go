@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -21,6 +22,8 @@ type offer struct {
 	pieces   func() ([]payload.Piece, error)
 	// onConsent is set if it is firm only because its builder is listed for that.
 	onConsent bool
+	// untilSlot is how early it came, if its sender expects to replace it.
+	untilSlot time.Duration
 	// flaw is set if the gateway itself must refuse the bid.
 	flaw error
 }

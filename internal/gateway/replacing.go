@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
+	"time"
 
+	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest/wholebody"
 )
@@ -52,8 +55,11 @@ func (g *Gateway) obey(ctx context.Context, o *offer, w wish) error {
 	if err != nil {
 		return err
 	}
-	if obstacle := w.obstacle(open); obstacle != nil || slices.ContainsFunc(open, listsConsent) {
-		firm, unknown := g.consents(ctx, o.account, open)
+	if o.untilSlot = o.leadOf(w, open); (builder.Terms{FirmBefore: g.config.FirmBefore}).FirmAt(o.untilSlot) {
+		return nil
+	}
+	if obstacle := w.obstacle(open); obstacle != nil || slices.ContainsFunc(open, o.listsConsent) {
+		firm, unknown := g.consents(ctx, o, open)
 		if o.onConsent = firm; firm {
 			return nil
 		}
@@ -65,6 +71,19 @@ func (g *Gateway) obey(ctx context.Context, o *offer, w wish) error {
 	return nil
 }
 
+// leadOf returns how long before its slot a bid has come. One that was replaced, or cannot be placed, counts as early, and so stays replaceable.
+// Relays could not judge that, since a bid that was held up on its way would come back as a firm one.
+func (o *offer) leadOf(w wish, open []*stream) time.Duration {
+	if !w.numbered || !o.account.hasSentLater(o.trace.Key(), w.sequence) {
+		for _, s := range open {
+			if start, known := s.Terms().SlotStart(o.trace.Slot); known {
+				return time.Until(start)
+			}
+		}
+	}
+	return math.MaxInt64
+}
+
 // step is a replaceable bid's place among its builder's.
 type step struct {
 	key      auction.Key
@@ -72,8 +91,12 @@ type step struct {
 }
 
 func (o *offer) isReplaced() bool {
-	latest := o.account.latest.Load()
-	return o.sequence != 0 && latest.key == o.trace.Key() && latest.sequence > o.sequence
+	return o.sequence != 0 && o.account.hasSentLater(o.trace.Key(), o.sequence)
+}
+
+func (a *account) hasSentLater(key auction.Key, sequence uint64) bool {
+	latest := a.latest.Load()
+	return latest != nil && latest.key == key && latest.sequence > sequence
 }
 
 func takesVoid(s *stream) bool { return s.Terms().Void && !errors.Is(s.trouble(), errSilent) }
@@ -83,5 +106,5 @@ func (o *offer) suits(s *stream) bool {
 	if o.flaw != nil && !takesVoid(s) && slices.ContainsFunc(o.account.streams(), takesVoid) {
 		return false
 	}
-	return (o.sequence == 0 || s.Terms().Replacing) && (!o.onConsent || listsConsent(s))
+	return (o.sequence == 0 || s.Terms().Replacing) && (!o.onConsent || o.listsConsent(s))
 }

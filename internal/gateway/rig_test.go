@@ -57,6 +57,7 @@ func smallBid(network *eth.Network) ethtest.Submission {
 
 // relay is the real builders' API in front of a scripted auction, and behind a link that can fail.
 type relay struct {
+	firmBefore atomic.Int64
 	ingest.Backend
 	tops    ingesttest.Tops
 	pieces  ingesttest.Pieces
@@ -132,6 +133,10 @@ func (*relay) AllowsBuilder(auction.PublicKey) bool        { return true }
 func (r *relay) ListsBuilder(auction.PublicKey) bool       { return !r.unlisted.Load() }
 func (*relay) IsLeaving(auction.PublicKey) bool            { return false }
 func (r *relay) ConsentsToFirmBids(auction.PublicKey) bool { return r.firm.Load() }
+
+func (r *relay) FirmBefore(auction.PublicKey) time.Duration {
+	return time.Duration(r.firmBefore.Load())
+}
 
 func (r *relay) Ready() error                { return r.tops.Ready() }
 func (r *relay) Serves(key auction.Key) bool { return r.tops.Serves(key) }

@@ -33,6 +33,8 @@ type Backend interface {
 	IsLeaving(auction.PublicKey) bool
 	// ConsentsToFirmBids reports whether the builder is listed as accepting that it cannot cancel.
 	ConsentsToFirmBids(auction.PublicKey) bool
+	// FirmBefore returns how long before each slot it is listed as accepting that, or zero.
+	FirmBefore(auction.PublicKey) time.Duration
 
 	// Bid takes offers in without waiting for their answers. It keeps the
 	// offers, but not the slice.

@@ -194,3 +194,5 @@ func (*fakeBackend) BidCaps(slot auction.Slot) (eth.BidCaps, error) {
 }
 
 func (*fakeBackend) PaymentTerms(auction.Slot, auction.PublicKey) *eth.PaymentTerms { return nil }
+
+func (*fakeBackend) FirmBefore(auction.PublicKey) time.Duration { return 0 }

@@ -38,7 +38,9 @@ func (s *session) greet(ctx context.Context) (hello stream.Hello, err error) {
 	} else {
 		answer.Detail = s.api.terms(hello.Builder, s.listed)
 		terms := stream.ParseTerms(answer.Detail)
-		s.replacing, s.onConsent = terms.Replacing, hello.EndOnNewTerms && terms.FirmBids
+		if s.replacing = terms.Replacing; hello.EndOnNewTerms {
+			s.consent = consent{terms.FirmBids, terms.FirmBefore}
+		}
 		if hello.EndOnNewTerms || hello.Authorization != nil {
 			go func() { s.end(s.api.review(ctx, hello, answer.Detail)) }()
 		}
@@ -72,7 +74,14 @@ func (a *API) terms(builder auction.PublicKey, listed bool) string {
 		}
 	}
 	replacing := listed || a.backend.IsLeaving(builder)
-	return stream.Terms{Blobs: listed, Deltas: listed, Transactions: listed, FirmBids: listed && a.backend.ConsentsToFirmBids(builder), Roots: true, Replacing: replacing, Void: replacing, Pessimistic: true, Forks: forks}.String()
+	var firm consent
+	if listed {
+		firm = a.consentOf(builder)
+	}
+	return stream.Terms{
+		Genesis: network.GenesisTime.Sub(time.Unix(0, 0)), SlotLength: network.SlotDuration,
+		Blobs: listed, Deltas: listed, Transactions: listed, FirmBids: firm.always, FirmBefore: firm.before, Roots: true, Replacing: replacing, Void: replacing, Pessimistic: true, Forks: forks,
+	}.String()
 }
 
 // seat counts a listed builder's stream against its key, and a stranger's against its address.

@@ -140,11 +140,25 @@ func (s *session) checkSignature(ctx context.Context, offer *Offer) error {
 	return s.api.mux.Replacements.Run(context.WithoutCancel(ctx), web.ClientOf(s.request), func() error { return offer.Trace.Verify(s.api.backend.Network()) })
 }
 
+// consent is what a builder's listing says of firm bids.
+type consent struct {
+	always bool
+	before time.Duration
+}
+
+func (a *API) consentOf(builder auction.PublicKey) consent {
+	return consent{a.backend.ConsentsToFirmBids(builder), a.backend.FirmBefore(builder)}
+}
+
+func (c consent) covers(relied consent) bool {
+	return c.always || !relied.always && c.before >= relied.before
+}
+
 // needConsent keeps a bid that is firm only by its builder's listing from being stored on a list that is out of date.
-func (a *API) needConsent(offer *Offer) {
+func (a *API) needConsent(offer *Offer, relied consent) {
 	fetch, builder := offer.Fetch, offer.Trace.Builder
 	offer.Fetch = func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {
-		if err := a.backend.Ready(); err != nil || !a.backend.ConsentsToFirmBids(builder) {
+		if err := a.backend.Ready(); err != nil || !a.consentOf(builder).covers(relied) {
 			return nil, cmp.Or[error](err, errConsentGone)
 		}
 		return fetch(ctx, arrived)

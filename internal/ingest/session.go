@@ -40,8 +40,8 @@ type session struct {
 	findsRoots bool
 	// replacing is set if its welcome let bids have a sequence.
 	replacing bool
-	// onConsent is set if the client may make bids firm because its welcome said so, as a gateway does.
-	onConsent bool
+	// consent is what its welcome said of firm bids, if the client may go by that, as a gateway does.
+	consent   consent
 	share     share
 	account   string // the key to the share
 	place     *web.Claim
@@ -193,8 +193,8 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 		s.replace(ctx, offer)
 		return nil
 	}
-	if s.onConsent {
-		s.api.needConsent(offer)
+	if s.consent != (consent{}) {
+		s.api.needConsent(offer, s.consent)
 	}
 	if s.batch = append(s.batch, offer); len(s.batch) == maxBatch {
 		s.handOver(ctx)
@@ -206,7 +206,7 @@ func (s *session) takePlace(replaceable bool) (*web.Claim, error) {
 	if replaceable && !s.replacing {
 		return nil, errMayNotReplace
 	}
-	if s.onConsent && !s.api.backend.ConsentsToFirmBids(s.builder) {
+	if s.consent != (consent{}) && !s.api.consentOf(s.builder).covers(s.consent) {
 		s.end(errNewTerms)
 		return nil, errConsentGone
 	}

@@ -56,7 +56,7 @@ func (a *API) submit(r *http.Request, body *web.Body) error {
 		return bid.Read(ctx, a.claimForSlot(a.uploaded, source, bid.Trace.Slot), offer.Foresight, arrived)
 	}
 	if wholebody.ExpectsCancellations(r) {
-		a.needConsent(offer)
+		a.needConsent(offer, consent{always: true})
 	}
 	a.backend.Bid(r.Context(), offer)
 	select {

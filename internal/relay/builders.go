@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"path/filepath"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
@@ -60,6 +61,12 @@ func (r *Relay) IsLeaving(builder auction.PublicKey) (leaving bool) {
 func (r *Relay) ConsentsToFirmBids(builder auction.PublicKey) bool {
 	r.builders.Await()
 	return r.builders.Standing(builder).FirmBids
+}
+
+// FirmBefore implements ingest.Backend.
+func (r *Relay) FirmBefore(builder auction.PublicKey) time.Duration {
+	r.builders.Await()
+	return r.builders.Standing(builder).FirmBefore
 }
 
 // AdmitGateway implements ingest.Backend.

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -44,6 +45,8 @@ type Terms struct {
 	FirmBids bool `cbor:"firm_bids,omitzero"`
 	// Collateral is the most that a bid may be worth and be served before it has been simulated.
 	Collateral auction.Value `cbor:"collateral,omitzero"`
+	// FirmBefore is the builder's consent that its gateways make every bid firm from so long before its slot. Zero is no consent.
+	FirmBefore time.Duration `cbor:"firm_before,omitzero"`
 }
 
 // Decision is one statement about a builder. Equal decisions are the same decision.
@@ -201,7 +204,10 @@ func (t Terms) filledIn() Terms {
 }
 
 func strictest(a, b Terms) Terms {
-	return Terms{Name: max(a.Name, b.Name), MaxBid: lesser(a.MaxBid, b.MaxBid), FirmBids: a.FirmBids && b.FirmBids, Collateral: lesser(a.Collateral, b.Collateral)}
+	return Terms{
+		Name: max(a.Name, b.Name), MaxBid: lesser(a.MaxBid, b.MaxBid), Collateral: lesser(a.Collateral, b.Collateral),
+		FirmBids: a.FirmBids && b.FirmBids, FirmBefore: min(a.FirmBefore, b.FirmBefore),
+	}
 }
 
 func lesser(a, b auction.Value) auction.Value {

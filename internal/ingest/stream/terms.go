@@ -3,9 +3,11 @@ package stream
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -19,6 +21,8 @@ type Terms struct {
 	Blobs bool
 	// FirmBids is set if the builder is listed as accepting that it cannot cancel.
 	FirmBids bool
+	// FirmBefore is how long before each slot it is listed as accepting that, or zero. Its gateway applies it.
+	FirmBefore time.Duration
 	// Roots lets a bid name its parent beacon root.
 	Roots bool
 	// Deltas lets an upload be a delta, and skip pieces in runs.
@@ -31,6 +35,8 @@ type Terms struct {
 	Pessimistic bool
 	// Void lets a bid with a sequence say that it has no block.
 	Void bool
+	// Genesis is when slot 0 began, counted from 1970. Earlier relays give neither it nor SlotLength.
+	Genesis, SlotLength time.Duration
 	// Forks has the first slot of each scheduled fork, by name.
 	Forks map[string]auction.Slot
 }
@@ -47,12 +53,40 @@ func (t *Terms) switches() []termSwitch {
 	}
 }
 
+type termSpan struct {
+	word   string
+	length *time.Duration
+}
+
+// spans have no equals sign, with which earlier clients would take them for forks.
+func (t *Terms) spans() []termSpan {
+	return []termSpan{{"firm-before:", &t.FirmBefore}, {"genesis:", &t.Genesis}, {"slot-length:", &t.SlotLength}}
+}
+
+// SlotStart returns when a slot begins, if the relay has said.
+func (t Terms) SlotStart(slot auction.Slot) (_ time.Time, known bool) {
+	if t.SlotLength <= 0 || slot > auction.Slot((math.MaxInt64-t.Genesis)/t.SlotLength) { //nolint:gosec // neither is negative
+		return time.Time{}, false
+	}
+	return time.Unix(0, 0).Add(t.Genesis + time.Duration(slot)*t.SlotLength), true //nolint:gosec // it was checked
+}
+
+// FirmAt reports whether the builder is listed as accepting that it cannot cancel a bid that is made so long before its slot.
+func (t Terms) FirmAt(untilSlot time.Duration) bool {
+	return t.FirmBids || t.FirmBefore > 0 && untilSlot <= t.FirmBefore
+}
+
 // String encodes the terms as words, such as "blobs electra=0 fulu=64".
 func (t Terms) String() string {
 	var words []string
 	for _, s := range t.switches() {
 		if *s.on {
 			words = append(words, s.word)
+		}
+	}
+	for _, span := range t.spans() {
+		if *span.length > 0 {
+			words = append(words, fmt.Sprint(span.word, span.length.Milliseconds()))
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.Forks)) {
@@ -69,6 +103,12 @@ func ParseTerms(detail string) Terms {
 		*s.on = slices.Contains(words, s.word)
 	}
 	for _, word := range words {
+		for _, span := range t.spans() {
+			number, found := strings.CutPrefix(word, span.word)
+			if ms, err := strconv.ParseUint(number, 10, 43); found && err == nil { // more bits would overflow
+				*span.length = time.Duration(ms) * time.Millisecond //nolint:gosec // 43 bits
+			}
+		}
 		name, number, _ := strings.Cut(word, "=")
 		if slot, err := strconv.ParseUint(number, 10, 64); err == nil {
 			t.Forks[name] = auction.Slot(slot)

@@ -231,3 +231,5 @@ func (*fakeNetwork) Transactions(auction.Slot, auction.PublicKey, payload.Payloa
 func (*fakeNetwork) Proposes(auction.Slot, auction.PublicKey) bool { return false }
 
 func (*fakeNetwork) ClosePaymentCap(auction.Slot, auction.PublicKey) {}
+
+func (*fakeNetwork) FirmBefore(auction.PublicKey) time.Duration { return 0 }

@@ -20,13 +20,15 @@ type Builder struct {
 	MaxBid *Ether `toml:"max_bid_eth,omitempty" json:"max_bid_eth,omitempty"`
 	// FirmBids records the builder's consent that no bid of its can be cancelled.
 	FirmBids bool `toml:"firm_bids,omitempty" json:"firm_bids,omitempty"`
+	// FirmBefore records its consent that none can from so long before their slot.
+	FirmBefore Lead `toml:"firm_before,omitzero" json:"firm_before,omitzero"`
 	// Collateral is the most that a bid may be worth and be served before it has been simulated.
 	Collateral *Ether `toml:"collateral_eth,omitempty" json:"collateral_eth,omitempty"`
 }
 
 // Terms returns the terms on which the builder is listed.
 func (b Builder) Terms() trust.Terms {
-	terms := trust.Terms{Name: b.Name, FirmBids: b.FirmBids}
+	terms := trust.Terms{Name: b.Name, FirmBids: b.FirmBids, FirmBefore: b.FirmBefore.Duration}
 	if b.MaxBid != nil {
 		terms.MaxBid = auction.Value(*b.MaxBid)
 	}

@@ -104,7 +104,7 @@ func rowOf(book *trust.Book, key auction.PublicKey) BuilderRow {
 	}
 	s := book.Standing(key)
 	row := BuilderRow{Listed: s.Listed, Blocks: notes(trust.Block), Suspensions: notes(trust.Suspension)}
-	row.Builder = config.Builder{Name: s.Name, Key: config.PublicKey(key), FirmBids: s.FirmBids}
+	row.Builder = config.Builder{Name: s.Name, Key: config.PublicKey(key), FirmBids: s.FirmBids, FirmBefore: config.Lead{Duration: s.FirmBefore}}
 	if s.Listed {
 		row.MaxBid = new(config.Ether(s.MaxBid))
 	}
@@ -153,6 +153,8 @@ func WriteBuilders(out io.Writer, rows ...BuilderRow) error {
 		}
 		if row.FirmBids {
 			standing = append(standing, "accepts firm bids")
+		} else if row.FirmBefore.Duration > 0 {
+			standing = append(standing, fmt.Sprintf("accepts firm bids from %v before the slot", row.FirmBefore))
 		}
 		standing = append(standing, row.describeCollateral()...)
 		fmt.Fprintf(w, "%#x\t%s\t%s\n", row.Key[:], row.Name, cmp.Or(strings.Join(standing, "; "), "not listed"))
