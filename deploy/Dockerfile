@@ -10,7 +10,7 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 ARG VERSION
-RUN CGO_CFLAGS="-O2 -D__BLST_PORTABLE__" go build -trimpath -ldflags "-X main.release=${VERSION}" -o /tollgate ./cmd/tollgate
+RUN CGO_LDFLAGS="-O2 -g -Wl,--no-relax" CGO_CFLAGS="-O2 -D__BLST_PORTABLE__" go build -trimpath -ldflags "-X main.release=${VERSION}" -o /tollgate ./cmd/tollgate
 
 FROM debian:bookworm-slim
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/

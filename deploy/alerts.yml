@@ -107,7 +107,7 @@ groups:
         annotations: { summary: "The TLS certificate of {{ $labels.instance }} expires within two weeks" }
 
       - alert: TollgateForkUnsupported
-        expr: tollgate_problems{check=~"fork_unsupported|gloas_not_set_up|simulator_unready|builder_key_ending"} > 0
+        expr: tollgate_problems{check=~"fork_unsupported|transaction_unsupported|gloas_not_set_up|simulator_unready|builder_key_ending"} > 0
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} cannot serve the next fork: see `tollgate status`" }
 

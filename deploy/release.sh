@@ -9,6 +9,8 @@ name=tollgate-$version-$(go env GOOS)-$(go env GOARCH)
 stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
 
+# GNU ld would otherwise rewrite instructions of the post-quantum verifier, which is proved as it stands.
+if [ "$(go env GOOS)" = linux ]; then export CGO_LDFLAGS="-O2 -g -Wl,--no-relax"; fi
 # The portable flag has blst choose its instructions at run time, so that the
 # binary also runs on older processors than this one.
 CGO_CFLAGS="-O2 -D__BLST_PORTABLE__" go build -trimpath -ldflags "-X main.release=$version" -o "$stage/$name/tollgate" ./cmd/tollgate

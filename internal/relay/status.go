@@ -48,6 +48,7 @@ func (r *Relay) status() status.Status {
 		s.UnsupportedFrom, s.UnsupportedFork = new(auction.Slot(schedule.UnsupportedEpoch*r.network.SlotsPerEpoch)), schedule.UnsupportedName
 	}
 	s.PQKey, s.PQLeaves, s.Rules = r.pqCheck.Standing(), r.onChain.PQ.Leaves(), r.rules.Known()
+	s.UnknownType = r.validator.UnknownTypeAt(s.CurrentSlot)
 	s.Builders.Summary = r.builders.Summary()
 	if s.GloasFrom, s.GloasProblem = r.onChain.Status(r.wallClock()); s.GloasFrom != nil {
 		s.Stake = new(r.treasury.Status())

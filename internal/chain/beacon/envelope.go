@@ -10,6 +10,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/izar"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -19,8 +20,8 @@ const (
 	envelopesPath = "/eth/v1/beacon/execution_payload_envelopes"
 	// A node that is importing a block calls it known, but does not hold it yet.
 	importPoll, importPatience = 25 * time.Millisecond, 300 * time.Millisecond
-	// An envelope's SSZ names its block within so many bytes.
-	envelopeHead = 512
+	// An envelope's SSZ names its block within so many bytes, after the signature.
+	envelopeHead = 512 + izar.SignatureSize
 )
 
 // PublishBlock gives each node a Gloas block, which has no payload to give away. It returns Held as soon as one has the block.

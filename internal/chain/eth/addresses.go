@@ -16,6 +16,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	"github.com/tollgate-relay/tollgate/internal/base/guard"
+	"github.com/tollgate-relay/tollgate/internal/chain/frametx"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -147,6 +148,12 @@ func (l *AddressList) examination(transaction []byte, recovered *atomic.Int64) f
 
 // partiesTo returns a transaction's sender and recipient, and both sides of each delegation in it. A bad signature is nobody's.
 func partiesTo(encoded []byte) (parties []Address, signatures int) {
+	if frames, err := frametx.Decode(encoded); err == nil { // which names its sender
+		for _, party := range frames.Parties() {
+			parties = append(parties, Address(party))
+		}
+		return parties, 0
+	}
 	var transaction types.Transaction
 	if transaction.UnmarshalBinary(encoded) != nil {
 		return nil, 0 // Summarise refuses its block

@@ -56,7 +56,7 @@ func ParseBeaconBlock(network *Network, body []byte, isSSZ bool) (*SignedBlock, 
 		BlockHash:     auction.Hash(bid.BlockHash),
 		Root:          rootOf(&header),
 		Seal:          sealOf(*bid),
-		signature:     block.signature,
+		signature:     slices.Clone(block.signature), // or it would keep the decoded block
 		bid:           block.bid,
 		header:        &header,
 		ssz:           block.ssz,

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/attestantio/go-eth2-client/spec/gloas"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -97,4 +98,15 @@ func TestInIzarANodeJudgesAnAttesterSlashing(t *testing.T) {
 	block, err := eth.ParseBeaconBlock(f.network, signed.SSZ(), true)
 	require.NoError(t, err)
 	require.NoError(t, block.CheckRules(f.network, eth.Rules{eth.NoAttesterSlashings: 0}))
+}
+
+// The root was computed from this block's JSON by the definitions in the spec's own text: see journal/serving-izar.md.
+func TestAnIzarBlockHasTheSpecsRoot(t *testing.T) {
+	network := ethtest.Network(eth.Izar, genesis, 12e9)
+	bid := ethtest.PayloadBid{SignedExecutionPayloadBid: &gloas.SignedExecutionPayloadBid{Message: &gloas.ExecutionPayloadBid{Slot: 100, Value: 7}}}
+	signed := bid.SignBlock(network, ethtest.Attributes(network, 100, ethtest.Hash("parent", 0), 5), ethtest.PQAttestations(100, 200)...)
+	signed.Izar.Message.Body.ParentExecutionRequests = ethtest.Requests(eth.Izar)
+	block, err := eth.ParseBeaconBlock(network, signed.SSZ(), true)
+	require.NoError(t, err)
+	require.Equal(t, "0x337e377d8bd266dc7bbf46260666bf61bfa04fd453817daf399dd5e7c224aa16", block.Root.String())
 }

@@ -1,15 +1,14 @@
 package eth
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	"github.com/tollgate-relay/tollgate/internal/base/guard"
+	"github.com/tollgate-relay/tollgate/internal/chain/frametx"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -26,11 +25,13 @@ type transactionFacts struct {
 	// sszRoot is zero if it was examined for a slot from Gloas on, whose bids have no such root.
 	sszRoot, trieLeaf auction.Hash
 	versionedHashes   []common.Hash
+	isFrame           bool
 }
 
 // transactionsDigest is the same for a block's whole list.
 type transactionsDigest struct {
 	sszRoot, trieRoot auction.Hash
+	hasFrames         bool
 	versionedHashes   []common.Hash
 }
 
@@ -56,6 +57,7 @@ func (c *transactionChecker) digest(slot auction.Slot, transactions []payload.Pi
 	leaves := make([]auction.Hash, len(all))
 	for i, facts := range all {
 		leaves[i], digest.versionedHashes = facts.trieLeaf, append(digest.versionedHashes, facts.versionedHashes...)
+		digest.hasFrames = digest.hasFrames || facts.isFrame
 	}
 	digest.trieRoot = TransactionsTrie(leaves, func(i int) []byte { return transactions[i].Data })
 	if withSSZ {
@@ -111,15 +113,11 @@ func examine(transactions []payload.Piece, positions []int, facts []transactionF
 		if encoded[n] = transactions[i].Data; isUsual(encoded[n]) {
 			continue
 		}
-		var decoded types.Transaction
-		err := decoded.UnmarshalBinary(encoded[n])
-		if err == nil && decoded.BlobTxSidecar() != nil {
-			err = errors.New("it carries its blobs, as it would in a mempool")
+		var err error
+		if facts[i].versionedHashes, err = decodeUnusual(i, encoded[n]); err != nil {
+			return err
 		}
-		if err != nil {
-			return auction.Refuse(auction.BadPayload, "transaction %d is invalid: %v", i, err)
-		}
-		facts[i].versionedHashes = decoded.BlobHashes()
+		facts[i].isFrame = frametx.Is(encoded[n])
 	}
 	for n, leaf := range TrieLeaves(encoded) {
 		facts[positions[n]].trieLeaf = leaf

@@ -30,7 +30,7 @@ func TrieLeaves(transactions [][]byte) []auction.Hash {
 		encoder.Reset(nil)
 		list := encoder.List()
 		encoder.WriteBytes(path)
-		encoder.WriteBytes(transaction)
+		encoder.WriteBytes(trieValue(transaction))
 		encoder.ListEnd(list)
 		start := len(encoded)
 		encoded = encoder.AppendToBytes(encoded)
@@ -94,7 +94,7 @@ func (v trieValues) node(entries []trieEntry, depth int) []byte {
 	switch {
 	case len(entries) == 1:
 		node.WriteBytes(compactPath(first.path[depth:], leafFlag))
-		node.WriteBytes(v.transaction(first.position))
+		node.WriteBytes(trieValue(v.transaction(first.position)))
 	case fork > depth:
 		node.WriteBytes(compactPath(first.path[depth:fork], extensionFlag))
 		v.refer(node, entries, fork)

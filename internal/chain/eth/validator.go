@@ -3,6 +3,7 @@ package eth
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/attestantio/go-eth2-client/spec/capella"
@@ -26,6 +27,7 @@ type Validator struct {
 	network      *Network
 	transactions *transactionChecker
 	blobs        *blobChecker
+	unknownType  atomic.Pointer[UnknownType]
 	// lists has the hashes that a HeadStart has begun, by the root of each access list's runs.
 	lists *memo[func() auction.Hash]
 }
@@ -87,7 +89,7 @@ func (v *Validator) Summarise(trace SignedTrace, p payload.Payload, attributes *
 		return nil, nil, auction.Refuse(auction.BadPayload, "block has %d blobs, over the limit of %d", len(b.Blobs), limit)
 	}
 	digest, err := v.digest(fork, trace.Slot, p, b)
-	if err != nil {
+	if err = v.checkTypes(fork, &trace, digest, err); err != nil {
 		return nil, nil, err
 	}
 	if hash := frame.BlockHash(digest.trieRoot, attributes.ParentRoot, digest.accessList); hash != trace.BlockHash {

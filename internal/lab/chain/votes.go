@@ -2,6 +2,7 @@ package chain
 
 import (
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/OffchainLabs/go-bitfield"
@@ -14,11 +15,19 @@ import (
 // of a slot of its first broadcast, and each votes for it unless attestations were already due.
 const committeeSize = 16
 
+// committeeIn returns how many vote in a slot. From Izar on their stakes are asked for, so each must be a validator.
+func (p *Plan) committeeIn(slot auction.Slot) int {
+	if p.network.InIzar(slot) {
+		return min(committeeSize, p.script.Validators)
+	}
+	return committeeSize
+}
+
 // voteTimes returns when each member that votes for a block does so.
 func (p *Plan) voteTimes(root auction.Hash, slot auction.Slot) (times []time.Time) {
 	age, _ := p.gossiped.age(root)
 	at, due := time.Now().Add(-age), p.network.SlotStart(slot).Add(p.network.AttestationsDue(slot))
-	for range committeeSize {
+	for range p.committeeIn(slot) {
 		if at = at.Add(p.network.SlotDuration / 30 / committeeSize); at.Before(due) {
 			times = append(times, at)
 		}
@@ -45,7 +54,8 @@ func voteFor(root auction.Hash, slot auction.Slot) object {
 
 func (s *Server) getCommittees(w http.ResponseWriter, r *http.Request) {
 	var members []string
-	for member := range committeeSize {
+	slot, _ := strconv.ParseUint(r.URL.Query().Get("slot"), 10, 64)
+	for member := range s.plan.committeeIn(auction.Slot(slot)) {
 		members = append(members, text(member))
 	}
 	writeState(w, []object{{"index": "0", "slot": r.URL.Query().Get("slot"), "validators": members}})
@@ -56,7 +66,7 @@ func (s *Server) getPooledVotes(w http.ResponseWriter, r *http.Request) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if b != nil && s.imported[b.root] != nil && !s.habits().poolsNoVotes {
-		voters := bitfield.NewBitlist(committeeSize)
+		voters := bitfield.NewBitlist(uint64(s.plan.committeeIn(b.slot)))
 		for member := range s.imported[b.root].votes {
 			voters.SetBitAt(member, true)
 		}

@@ -174,7 +174,7 @@ func (r *run) intent(slot auction.Slot, o *offer, recipients map[auction.PublicK
 	network := r.chain.Network()
 	parents := r.chain.parents(slot)
 	place := choosePlace(parents, &o.Bid, network.SlotStart(slot))
-	if place < 0 {
+	if place < 0 || network.InIzar(slot) && !network.HasPreferences(slot) { // a builder knows of nobody to pay
 		return nil
 	}
 	intent := ethtest.NewBid(network, parents[place].Attributes, r.keys[o.Builder], o.Value)
@@ -184,7 +184,7 @@ func (r *run) intent(slot auction.Slot, o *offer, recipients map[auction.PublicK
 	if network.InGloas(slot) {
 		intent.Value, intent.AccessListBytes = wholeGwei(intent.Value), r.config.Traffic.AccessListBytes
 	}
-	if fork, _ := network.ForkAt(slot); fork >= eth.Heze && slot%2 == 0 { // the others have seven empty lists
+	if fork, _ := network.ForkAt(slot); fork >= eth.Heze && slot%2 == 0 { // the others have only empty lists
 		intent.Requests = ethtest.Requests(fork)
 	}
 	if recipient, listed := recipients[intent.Attributes.Proposer]; listed {

@@ -130,7 +130,8 @@ func (f *followed) proposers(from, to auction.Slot) (indexes []uint64) {
 }
 
 func isTestValidator(index uint64, key auction.PublicKey) bool {
-	return ethtest.Validator(int(index)).Public() == key
+	secret := ethtest.Validator(int(index))
+	return secret.Public() == key || ethtest.KeyIn(eth.Izar, secret) == key
 }
 
 func (f *followed) proposerOn(slot auction.Slot, at time.Time) *eth.Attributes {

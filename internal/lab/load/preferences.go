@@ -25,7 +25,7 @@ func (c *Config) onlyStake(chain Chain, slot auction.Slot) bool {
 func (p *proposal) sendPreferences(ctx context.Context) {
 	network, script := p.chain.Network(), &p.config.Traffic.Proposer
 	sign, delegates := ethtest.RequestAuth, script.AskingIn(p.slot).Delegates()
-	if !network.InGloas(p.slot) || !delegates && !slices.Contains(script.TrustingSlots, uint64(p.slot)) {
+	if !network.InGloas(p.slot) || network.InIzar(p.slot) || !delegates && !slices.Contains(script.TrustingSlots, uint64(p.slot)) {
 		return
 	} else if delegates {
 		sign = ethtest.DelegatedAuth

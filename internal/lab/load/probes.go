@@ -153,6 +153,9 @@ func (p *prober) warm(ctx context.Context, at time.Time) {
 }
 
 func (p *prober) ask(ctx context.Context, slot auction.Slot, r round) {
+	if p.chain.Network().InIzar(slot) {
+		return // no proposer can ask a relay
+	}
 	begins := r.at
 	if r.mixed {
 		begins = begins.Add(-waitingOf(traffic.AskStream).lead())

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/chain/izar"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
@@ -138,6 +139,14 @@ func (p *proposal) sendTime() time.Time {
 
 // fetchHeader returns the first good header, or nil, and the relay that served it, or -1.
 func (p *proposal) fetchHeader(ctx context.Context, at time.Time) (served *headerReply, serving int) {
+	if p.chain.Network().InIzar(p.slot) { // its client lists no builder
+		if wait.Until(ctx, at) {
+			if parent := p.chain.proposerOn(p.slot, at); parent != nil {
+				served = p.gossiped(parent)
+			}
+		}
+		return served, -1
+	}
 	form := usable(p.config.Traffic.Proposer.AskingIn(p.slot), p.chain.Network(), p.slot, at)
 	ahead := p.askAhead(ctx, form, at)
 	if !wait.Until(ctx, at.Add(-warmAhead)) {
@@ -204,7 +213,11 @@ func newBlock(network *eth.Network, served *headerReply, graffiti string) (block
 		blinded := header.SignBlock(network, served.parent)
 		block, canvas = blinded, &blinded.Message.Body.Graffiti
 	case ethtest.PayloadBid:
-		whole := header.SignBlock(network, served.parent)
+		var votes []*izar.Attestation
+		if slot := served.parent.Slot; network.InIzar(slot) { // those of one to three slots, which is as many as fit
+			votes = ethtest.PQAttestations(slot, izar.MaxBlockSignatures/3*int(1+slot%3))
+		}
+		whole := header.SignBlock(network, served.parent, votes...)
 		block, canvas = whole, &whole.Message.Body.Graffiti
 	}
 	if graffiti != "" {

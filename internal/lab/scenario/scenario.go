@@ -184,7 +184,7 @@ func (s *Scenario) validate(files tomlfile.Layers) error {
 	files.Require(s.Slots > 0, "slots", "must be at least 1")
 	files.Require(s.Relay.Cores > 0, "relay.cores", "must be at least 1")
 	files.Require(s.Relay.BulkMbit > 0, "relay.bulk_mbit", "must be at least 1")
-	files.Require(s.Relay.SimulatorLists == 5 || s.Relay.SimulatorLists == 7, "relay.simulator_lists", "must be 5 or 7")
+	files.Require(slices.Contains([]int{5, 7, 9}, s.Relay.SimulatorLists), "relay.simulator_lists", "must be 5, 7 or 9")
 	files.Require(s.Relay.SimulatorCapacity > 0, "relay.simulator_capacity", "must be at least 1")
 	files.Require(s.Relay.SimulatorDelay.Duration >= 0, "relay.simulator_delay", "must not be negative")
 	files.Require(s.Relay.ReplaceAfter == nil || s.Relay.ReplaceAfter.Duration >= config.MinReplaceAfter, "relay.replace_after", "must be at least %v", config.MinReplaceAfter)

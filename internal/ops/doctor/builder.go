@@ -21,6 +21,8 @@ func (e *exam) checkBuilder(ctx context.Context, network *eth.Network) {
 		e.warn("stake", onchain.NoStake, "have the members approve a wallet and max_stake_bid_eth, as docs/gloas.md says")
 	} else if len(e.setup.Relay.Simulators) == 0 {
 		e.warn("stake", onchain.NoSimulator, "set simulators")
+	} else if network.Current().Start(eth.Izar) != eth.Never && !e.setup.Roster.Policy().GossipsBids() {
+		e.warn("stake", onchain.NoGossip, "have the members approve gossip_bids = true")
 	}
 	ours := e.setup.Roster.OnChainBuilder
 	if ours == nil {
@@ -35,6 +37,8 @@ func (e *exam) checkBuilder(ctx context.Context, network *eth.Network) {
 	finding := fmt.Sprintf("builder %d is %s, with %s ETH and the withdrawal address %s",
 		builder.Index, builder.Status, config.InEther(builder.Balance), config.Address(builder.WithdrawalAddress))
 	switch captured := onchain.CheckOwner(builder, ours.WithdrawalAddress); {
+	case network.InIzar(network.SlotAt(time.Now())) && (err != nil || builder.Status == beacon.Unknown):
+		e.fail("builder", "cannot find the builder by its post-quantum key", "see the finding on the pq key, and Izar in docs/gloas.md")
 	case err != nil:
 		e.fail("builder", "cannot look the builder up: "+err.Error(), "wait until the node is in sync, and its head is in Gloas")
 	case builder.Status == beacon.Unknown:

@@ -26,6 +26,9 @@ func Deposit(ctx context.Context, chain *beacon.Client, key *eth.SecretKey, with
 		return tx, before, errors.New("the chain is not on Gloas yet, and takes builders' deposits only from then on. " +
 			"Do not use the validators' contract: a deposit that is not still queued there at the fork is stuck for good")
 	}
+	if network.InIzar(network.SlotAt(time.Now())) {
+		return tx, before, errors.New("the chain is on Izar, which refunds deposits to the old contract, and this version does not know the new one")
+	}
 	if before, err = chain.Builder(ctx, key.Public()); err != nil {
 		return tx, before, fmt.Errorf("cannot tell whether the key is a builder's already: %w", err)
 	}

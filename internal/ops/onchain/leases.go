@@ -92,6 +92,9 @@ func (l *Leases) nearestSlot() auction.Slot {
 	return l.Network.SlotAt(l.Now().Add(l.Network.SlotDuration / 2))
 }
 
+// AreNeeded reports whether the next envelope takes a leaf. Heze's last is still due once Izar's first slot is on sale.
+func (l *Leases) AreNeeded() bool { return l.Network.InIzar(l.nearestSlot()) }
+
 // Run keeps the leases until ctx ends.
 func (l *Leases) Run(ctx context.Context) {
 	for first, scheduled := l.firstSlot(); !scheduled || l.nearestSlot()+leaseNotice < first; first, scheduled = l.firstSlot() {

@@ -24,6 +24,8 @@ const bookAge = time.Second
 const (
 	NoStake     = "the network bids no stake, so in Gloas proposers on default settings will take none of its bids"
 	NoSimulator = "this relay has no simulator, so it takes no bid in a network that bids stake"
+	// NoGossip is said from Izar on.
+	NoGossip = "the network has gossip_bids = false, and from Izar on proposers can take only gossiped bids"
 	// SimulatorRequired holds in every fork.
 	SimulatorRequired = "the roster has require_simulator, and this relay has none, so it takes no bid"
 	Outvoted          = "this relay has no simulator, and takes no bid until it hears that a quorum of voters has none either"
@@ -238,6 +240,8 @@ func (t *Treasury) statusIn(slot auction.Slot) (s Stake) {
 		s.Problem = err.Error()
 	} else if s.MaxBid > 0 && !t.Simulated {
 		s.Problem = NoSimulator
+	} else if s.MaxBid > 0 && t.id.Network.InIzar(slot) && !t.id.policy(slot).GossipsBids() {
+		s.Problem = NoGossip
 	}
 	return s
 }

@@ -64,6 +64,7 @@ var checks = []struct {
 	{Refusing, facts.refusing, "If this lasts for more than two slots, look it up in the runbook."},
 	{"certificate_expiring", facts.certificateExpiring, "Renew the certificate. The relay picks up the new files by itself."},
 	{"fork_unsupported", facts.forkUnsupported, "Upgrade Tollgate to a version that supports this fork."},
+	{"transaction_unsupported", facts.transactionUnsupported, "If the chain has that type, upgrade Tollgate. If not, tell the builder."},
 	{"gloas_not_set_up", facts.gloasNotSetUp, "After the fork, follow the set-up in docs/gloas.md. A deposit made before it can be lost."},
 	{"simulator_unready", facts.simulatorUnready, "Upgrade the execution node before the fork, and turn on its eth and flashbots namespaces."},
 	{"builder_key_ending", facts.builderKeyEnding, "See Izar in docs/gloas.md."},

@@ -12,6 +12,12 @@ func (f facts) forkUnsupported(found report) {
 	}
 }
 
+func (f facts) transactionUnsupported(found report) {
+	if u := f.UnknownType; u != nil {
+		found("", nil, "a bid of %s for slot %d had a transaction of the type 0x%02x, which this version does not know", u.Builder, u.Slot, u.Type)
+	}
+}
+
 func (f facts) simulatorUnready(found report) {
 	for _, node := range f.Simulators {
 		if node.Unready != "" {

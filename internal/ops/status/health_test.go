@@ -101,6 +101,7 @@ func TestEachFaultHasItsProblemsAndNoOthers(t *testing.T) {
 		"no leases":                          {func(s *Status) { s.PQLeaves = &onchain.PQLeaves{Size: 8192, Left: 768, Unleased: true} }, nil, []string{"leaves_unleased"}, nil},
 		"Gloas ahead with no key":            {func(s *Status) { s.GloasFrom, s.GloasProblem = new(auction.Slot(99)), "no key" }, nil, []string{"gloas_not_set_up"}, nil},
 		"Gloas begun with no key":            {func(s *Status) { s.GloasFrom, s.GloasProblem = new(auction.Slot(6)), "no key" }, nil, []string{"gloas_not_set_up"}, Jobs},
+		"an unknown transaction":             {func(s *Status) { s.UnknownType = &eth.UnknownType{Type: 7} }, nil, []string{"transaction_unsupported"}, nil},
 		"an unknown fork ahead":              {func(s *Status) { s.UnsupportedFrom = new(auction.Slot(99)) }, nil, []string{"fork_unsupported"}, nil},
 		"an unknown fork begun":              {func(s *Status) { s.UnsupportedFrom = new(auction.Slot(6)) }, nil, []string{"fork_unsupported"}, Jobs},
 		"a late proposer":                    {func(s *Status) { s.Recent.MissedByProposer = &Mishap{Slot: 5} }, nil, []string{proposerFailed}, nil},

@@ -67,6 +67,8 @@ type Status struct {
 	PQKey *onchain.PQStanding `json:"pq_key,omitempty"`
 	// PQLeaves is nil until it has the key and Izar is scheduled.
 	PQLeaves *onchain.PQLeaves `json:"pq_leaves,omitempty"`
+	// UnknownType is set for an epoch after a bid was refused for a transaction's type.
+	UnknownType *eth.UnknownType `json:"unknown_transaction_type,omitempty"`
 	// UnsupportedFrom is the first slot of a fork that this version does not know, if one is scheduled.
 	UnsupportedFrom *auction.Slot `json:"unsupported_from_slot,omitempty"`
 	// UnsupportedFork is its name, if the beacon nodes give one.

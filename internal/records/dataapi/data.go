@@ -159,7 +159,7 @@ func parseQuery(kind ledger.Kind, text string) (ledger.Query, error) {
 	q := ledger.All(kind)
 	slot, cursor, limit := optional(p, "slot", parseNumber), optional(p, "cursor", parseNumber), optional(p, "limit", parseNumber)
 	q.BlockHash, q.BlockNumber = optional(p, "block_hash", eth.ParseHash), optional(p, "block_number", parseNumber)
-	q.Proposer, q.Builder = optional(p, "proposer_pubkey", eth.ParsePublicKey), optional(p, "builder_pubkey", eth.ParsePublicKey)
+	q.Proposer, q.Builder = optional(p, "proposer_pubkey", eth.ParseValidatorKey), optional(p, "builder_pubkey", eth.ParsePublicKey)
 	if order := optional(p, "order_by", parseOrder); order != nil {
 		q.Order = *order
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/frametx"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -93,5 +94,11 @@ func (b Body) Digest() Digest {
 
 type derivable []payload.Piece
 
-func (d derivable) Len() int                              { return len(d) }
-func (d derivable) EncodeIndex(i int, into *bytes.Buffer) { into.Write(d[i].Data) }
+func (d derivable) Len() int { return len(d) }
+func (d derivable) EncodeIndex(i int, into *bytes.Buffer) {
+	if tx, err := frametx.Decode(d[i].Data); err == nil {
+		into.Write(tx.TrieValue())
+	} else {
+		into.Write(d[i].Data)
+	}
+}

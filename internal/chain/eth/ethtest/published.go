@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/frametx"
 	"github.com/tollgate-relay/tollgate/internal/chain/izar"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -88,6 +89,9 @@ func toBlock(data engine.ExecutableData, commitments []deneb.KZGCommitment, requ
 	versionedHashes := make([]common.Hash, len(commitments))
 	for i, commitment := range commitments {
 		versionedHashes[i] = common.Hash(eth.VersionedHash(commitment[:]))
+	}
+	if slices.ContainsFunc(data.Transactions, frametx.Is) {
+		return blockWithFrames(data, versionedHashes, new(common.Hash(parentRoot)), eth.FlatRequests(requests))
 	}
 	return engine.ExecutableDataToBlock(data, versionedHashes, new(common.Hash(parentRoot)), eth.FlatRequests(requests))
 }
