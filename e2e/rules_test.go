@@ -74,3 +74,17 @@ func TestARestartedRelayLearnsARuleFromThoseThatHeardIt(t *testing.T) {
 	require.Contains(t, string(answer.body), "EIP-8560")
 	n.requireNoEnvelope(t, bid)
 }
+
+func TestOneNodesWrongRuleWithholdsNoEnvelopeFromABlockWithTheVotes(t *testing.T) {
+	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s")
+	n.Feed(tokyo).SetRules(eth.Rules{eth.NoAttesterSlashings: 0})
+	n.awaitStatus(t, euWest, func(s status.Status) bool { return s.Rules.From(eth.NoAttesterSlashings) == 0 })
+
+	a, bid := n.winSlot(t, usEast)
+	vote := &gloas.IndexedAttestation{AttestingIndices: []uint64{1}, Data: &phase0.AttestationData{Source: &phase0.Checkpoint{}, Target: &phase0.Checkpoint{}}}
+	block := bid.SignBlock(n.eth, a)
+	block.Message.Body.AttesterSlashings = []*gloas.AttesterSlashing{{Attestation1: vote, Attestation2: vote}}
+	block.Sign(n.eth, ethtest.Validator(int(a.ProposerIndex)))
+	n.Plan.Gossip(block)
+	n.awaitEnvelope(t, bid, n.eth.SlotStart(a.Slot).Add(n.eth.PayloadDue(a.Slot)))
+}

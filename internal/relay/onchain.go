@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -43,11 +44,11 @@ func (r *Relay) look(question delivery.Look) {
 		if held.Block != nil && r.noteSeller(held.Block) {
 			unthrottled := func(_ context.Context, check func() error) error { return check() }
 			signed, err := r.authenticate(context.Background(), held.Block, unthrottled)
-			if err != nil {
+			if err = cmp.Or(err, held.Block.CheckRules(r.network, r.network.Rules())); err != nil {
 				r.followed(held.Block.Slot, held.Block.BlockHash, err)
 				return
 			}
-			sighting.Block = &signed
+			sighting.Block, sighting.Doubted = &signed, r.rules.Check(context.Background(), held.Block) != nil
 		}
 		r.driver.step(node.Sighted{Sighting: sighting})
 	})

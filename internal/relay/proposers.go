@@ -38,6 +38,9 @@ func (r *Relay) Ready() error {
 func (r *Relay) Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (payload.Payload, error) {
 	start := time.Now()
 	signed, err := r.authenticate(ctx, block, throttle)
+	if err == nil {
+		err = r.rules.Check(ctx, block)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -75,9 +78,6 @@ func (r *Relay) authenticate(ctx context.Context, block *eth.SignedBlock, thrott
 	if block.Fork >= eth.Gloas {
 		err = r.onChain.CheckOwnBid(block)
 	}
-	if err == nil {
-		err = r.rules.Check(ctx, block)
-	}
 	return delivery.SignedBlock{
 		Key: keys[0], Twins: keys[1:], Proposer: proposer, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ(), Worth: block.Worth(),
 	}, err
@@ -113,7 +113,11 @@ func (r *Relay) tryPublish(job delivery.Publish) (auction.Verdict, string) {
 	if c.err != nil {
 		return c.verdict, c.err.Error()
 	}
-	if err := c.block.CheckRules(r.network, r.rules.Known()); err != nil { // the peer that asked may not have heard of the rule
+	rules := r.rules.Known() // the peer that asked may not have heard of one
+	if job.Supported && c.block.Fork >= eth.Gloas {
+		rules = r.network.Rules() // the votes overrule any node's spec
+	}
+	if err := c.block.CheckRules(r.network, rules); err != nil {
 		return auction.Rejected, err.Error()
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), publishLimit)

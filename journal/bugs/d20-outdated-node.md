@@ -20,9 +20,11 @@ A block with a slashing that proves valid waits up to 500 ms for a voter that is
 **A second leak.** Voters first answered only for their own nodes. With the one upgraded voter cut off, a relay that had just restarted gave an envelope away, though its neighbour knew the rule.
 Voters now also say what they have heard. That counts for the block in hand and is not kept, or a wrong rule would outlive its node. `TestARestartedRelayLearnsARuleFromThoseThatHeardIt` got 202 before.
 
-**A wrong key costs stake.** On a chain without the rule, one node gave the key. A valid block with a slashing and the votes got no envelope, so 0.04 ETH of stake was lost and staked sales stopped. This is not mended.
+**A wrong key costs stake.** On a chain without the rule, one node gave the key. A valid block with a slashing and the votes got no envelope, so 0.04 ETH of stake was lost and staked sales stopped.
+Now a Gloas block on the chain that breaks only a rule from a node's spec is doubted, and gets its envelope once most of a committee has voted for it. So does one for which too few voters answered. A rule that is built in still refuses it.
+`TestOneNodesWrongRuleWithholdsNoEnvelopeFromABlockWithTheVotes` shows that on running relays, and a story with two mutants has both sides.
 
-**What remains.** On a chain where the rule is not in force, one node with a wrong key has relays withhold the envelope of a valid block with a slashing. A tester (a model) lost a bid of stake so. It cannot happen on the three public chains. Letting a block with the votes past a rule that is not built in would mend it.
+**What remains.** Before Gloas a block has no votes until its payload is out, so there a wrong key still has relays refuse a valid block with a slashing. That cannot happen on the three public chains.
 A later rule that this version does not know is only reported. Any key of a spec that ends in `_EPOCH` and is no fork's, count or constant is taken for one. The rule ends at Izar, which relays do not serve yet.
 
 **Test.** `TestAnOutdatedBeaconNodeGivesNoPayloadAway`, on running relays. With both checks taken out it got the payload.

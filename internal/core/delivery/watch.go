@@ -30,6 +30,8 @@ type Sighting struct {
 	// Supported is set if revealing its payload is safe: from Gloas on most votes
 	// are for it, and before Gloas the node's having it shows the payload to be public.
 	Supported bool
+	// Doubted is set if Block may break a rule that only some beacon nodes have. Its votes then show which are right.
+	Doubted bool
 	// Enveloped is set if that node has taken the envelope from this relay.
 	Enveloped bool
 	// Everywhere is set, before Gloas, if each of the relay's working nodes has shown it.
@@ -47,7 +49,7 @@ func (d *Deliverer) Sighted(news Sighting) {
 	} else if len(s.sightings) < maxBlocksPerTurn {
 		s.sightings = append(s.sightings, news)
 	}
-	if known := s.sighting(news.Root); known != nil && known.Block != nil && d.awaitsEnvelope(news.Slot) && d.isWorthATry(known.Block, news.Enveloped) {
+	if known := s.sighting(news.Root); known != nil && known.Block != nil && (known.Supported || !known.Doubted) && d.awaitsEnvelope(news.Slot) && d.isWorthATry(known.Block, news.Enveloped) {
 		d.follow(*known.Block)
 	}
 	d.Tick()
@@ -80,7 +82,9 @@ func (d *Deliverer) owesEnvelope(slot auction.Slot) bool {
 
 // wantsVotes reports whether some block of a slot can go no further without support.
 func (d *Deliverer) wantsVotes(slot auction.Slot) bool {
-	stuck := func(known Sighting) bool { return known.Block != nil && !known.Supported && !d.mayRelease(known.Block) }
+	stuck := func(known Sighting) bool {
+		return known.Block != nil && !known.Supported && (known.Doubted || !d.mayRelease(known.Block))
+	}
 	return slices.ContainsFunc(d.blocks, func(b *block) bool { return b.Key.Slot == slot && d.needsSupport(b) }) ||
 		d.owesEnvelope(slot) && slices.ContainsFunc(d.slot(slot).sightings, stuck)
 }

@@ -84,7 +84,7 @@ func (p *process) look(question delivery.Look) {
 		sighting.Root, sighting.Supported = public.Root, question.Support && public.votesAt <= w.now
 		sighting.Enveloped = slices.Contains(public.takenBy, p)
 		if !slices.Contains(question.Known, public.Root) {
-			sighting.Block = new(w.authenticated(public.block))
+			sighting.Block, sighting.Doubted = new(w.authenticated(public.block)), public.doubted
 		}
 	case !w.inGloas(question.Slot) && released != nil && released.broadcast && !released.badPayload && released.broadcastAt+released.importTime <= w.now:
 		sighting.Root, sighting.Supported, sighting.Everywhere = released.Root, !released.unprovable, true
@@ -102,7 +102,7 @@ func (w *world) hasVotes(signed *block) bool {
 
 // expectEnvelope demands an envelope within a second, if one relay's node holds the block and it may be revealed.
 func (w *world) expectEnvelope(public *publicBlock, r *relay) {
-	timely, supported := w.now+sightTime < w.lateAt(public.Slot)-w.clockError(), w.hasVotes(public.block)
+	timely, supported := !public.doubted && w.now+sightTime < w.lateAt(public.Slot)-w.clockError(), w.hasVotes(public.block)
 	if !r.up() || int(r.ID) >= len(public.heldAt) || public.heldAt[r.ID] > w.now || !timely && !supported || public.broadcast {
 		return
 	}

@@ -1,6 +1,8 @@
 package sim
 
 var deliveryMutants = []mutant{
+	{"a doubted block needs votes", Secret, "delivery/watch.go", " && (known.Supported || !known.Doubted)", ""},
+	{"a doubted block's votes are looked for", Revealed, "delivery/watch.go", "(known.Doubted || !d.mayRelease(known.Block))", "!d.mayRelease(known.Block)"},
 	{
 		"a denial needs word from every voter", Denied, "delivery/locate.go",
 		"return !silent", "return (!silent || d.Roster.IsQuorum(s.replied))",

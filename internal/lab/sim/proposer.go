@@ -22,6 +22,8 @@ type block struct {
 	execution
 	// unserved is set if no relay gave the proposer this bid, which may never have been stored.
 	unserved bool
+	// doubted is set if some beacon node's spec has a rule against it.
+	doubted bool
 	// stray is set if it is another validator's, on a branch that the chain does not follow.
 	stray bool
 	// peerless is a relay whose node has lost its peers, and swallowed is set once that has taken the envelope.

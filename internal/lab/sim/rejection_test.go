@@ -122,6 +122,21 @@ func TestAGloasBlockIsLateSoonerThanEarlierOnes(t *testing.T) {
 	})
 }
 
+func TestABlockThatMayBreakARuleGetsItsEnvelopeOnlyOnItsVotes(t *testing.T) {
+	for _, valid := range []bool{true, false} {
+		tellInSlotsOf(t, 12*time.Second, func(s story) {
+			s.gloasFrom = 1
+			signed := s.blockToSend()
+			signed.doubted = true
+			if s.gossip(signed, 0); !valid {
+				s.ledger.public[1].votesAt = never
+			}
+			s.runFor(2 * time.Second)
+			require.Equal(t, valid, signed.broadcast)
+		})
+	}
+}
+
 func TestAGloasBlockThatCannotReachTheAttestersGetsNoEnvelopeBeforeTheyVote(t *testing.T) {
 	tellInSlotsOf(t, 24*time.Second, func(s story) { // so that a claim fits between a late block and the votes
 		s.gloasFrom = 1

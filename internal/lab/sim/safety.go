@@ -403,6 +403,8 @@ func (w *world) checkRelease(p *process, signed *block, payload *auction.Bid) {
 		if !signed.broadcast && w.now > w.slotStart(signed.Slot)+w.payloadDue(signed.Slot)+w.clockError() {
 			w.violate(Secret, "%v released an envelope after it was due", p)
 		}
+	case signed.doubted:
+		w.violate(Secret, "%v released a block that may break a rule, and has no votes", p)
 	case !signed.broadcast && w.now > w.votesDueAt(signed.Slot)+w.clockError():
 		w.violate(Secret, "%v released a block with no support %v after it became late", p, w.now-w.lateAt(signed.Slot))
 	case signed.firstSentAt > w.lateAt(signed.Slot)+w.clockError():

@@ -1,8 +1,8 @@
 // Package rules pools what all relays' beacon nodes know of consensus rules outside the fork schedule.
 //
 // One outdated node that takes a block is enough to give its payload away. So a relay applies a rule that any
-// voter's node has, before its own nodes see the block. A node with a wrong rule can then cost only blocks that break it,
-// and in Gloas the stake that was bid for one.
+// voter's node has, before its own nodes see the block. A node with a wrong rule can then cost only blocks that break it.
+// From Gloas on it only delays them, since such a block gets its envelope once it has the votes.
 package rules
 
 import (
