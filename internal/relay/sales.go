@@ -26,7 +26,7 @@ func (r *Relay) keepSale(e delivery.Keep) {
 }
 
 // recallSales takes back the sales of earlier runs that are still owed a row.
-func (r *Relay) recallSales(context.Context) {
+func (r *Relay) recallSales(ctx context.Context) {
 	if err := r.sales().Prepare(); err != nil {
 		r.log.Warn("could not make room for claims; the first sale tries again", "error", err)
 	}
@@ -35,6 +35,7 @@ func (r *Relay) recallSales(context.Context) {
 			r.driver.step(node.Kept{Sale: sale})
 		}
 	}
+	r.recallSignedBlocks(ctx)
 }
 
 // recordDelivery is called both where the proposer asked and where the block was published, so that the row outlives either relay.

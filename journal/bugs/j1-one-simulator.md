@@ -17,4 +17,11 @@ A valid block that does not pay the wallet would not stop it, so that loss could
 **Cost.** A staked bid is simulated twice. The second run takes no turn, since the line holds a bid back while a better one is valid, and a date may still name it.
 A firm bid that only one region passes is still saved, and P2 then forbids a lower header. So a lax simulator can still cost a slot's sale, but no stake. Two regions that name one server count as two.
 
+`gloas-stake` on five relays and a few shared cores, with simulators of 90 ms and no blobs. Two seeds of five slots, alternately, in ms. Every slot was sold, and no header was refused for want of an opinion:
+
+| | Bid to everywhere, p50 | p99 | getHeader in the burst, p50 | p99 |
+|---|---|---|---|---|
+| Before | 200, 194 | 347, 344 | 47, 47 | 91, 79 |
+| After | 206, 202 | 359, 346 | 43, 52 | 96, 86 |
+
 **Tests.** `TestNoBlockIsSignedForOnOneSimulatorsWord` and three more stories, with six mutants. `TestASimulatorThatOverlooksAFlawCostsNoStake` shows it on running relays.

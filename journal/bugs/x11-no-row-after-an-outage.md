@@ -31,3 +31,10 @@ No row is another relay's sale. What is left is a trade-off: if no voter's disk 
 
 **Worse than v0.6.1 in one case.** If no disk syncs the sale in those 600 ms and every voter then loses power, v0.6.1 found the block on the chain and listed it with `sale_inferred`. This release has no row.
 Relays then see just what they would if another relay had sold the block, so the same look brings [E24](e24-row-after-one-reboot.md)'s false rows back. `TestABlockIsRecordedThoughNoDiskSyncsBeforeAllLosePower` is the expected failure, and `TestABlockSoldElsewhereHasNoRow` the other side.
+
+**Mended from Gloas on.** A Gloas block bears the network's signature, so the chain does show whose sale it was. As it starts, a relay looks at the last three slots for which it has bids and no row (`relay/signed.go`).
+A block there with the network's bid, and a stored bid's seal, is taken for a kept sale. It gets its row once a node shows its payload. `TestAGloasBlockIsRecordedThoughNoDiskSyncsBeforeAllLosePower` failed first, on running relays. An orphaned block still has no row.
+
+**Why nothing mends it before Gloas.** Take two runs that are the same until the proposer has signed a block that was bid both here and at another relay. In one it sends the block here, and in the other there.
+No disk syncs from then on, and every machine loses power. The disks are now the same in both runs, and so is the chain, since such a block names no relay. Any rule writes the same row in both, or none, and is wrong in one.
+Those runs are the two tests above. Writing each offer down first does not part them, as both have the offer. Only withholding the payload does, which costs the proposer its block.

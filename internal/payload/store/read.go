@@ -138,6 +138,15 @@ func (s *Store) NextSlot(from auction.Slot) (slot auction.Slot, found bool, err 
 	return slot, found, err
 }
 
+// SlotBefore returns the last slot that has a bid, of those before one.
+func (s *Store) SlotBefore(before auction.Slot) (slot auction.Slot, found bool, err error) {
+	err = s.index.Read(func(db *pebble.DB) (err error) {
+		slot, found, err = firstSlot(db, []byte{bidPrefix}, keyOf(bidPrefix, before), kv.Descending)
+		return err
+	})
+	return slot, found, err
+}
+
 func firstSlot(db *pebble.DB, lower, upper []byte, order kv.Order) (slot auction.Slot, found bool, err error) {
 	err = kv.Scan(db, lower, upper, order, func(key, _ []byte) error {
 		if ref, isBid := parseBidKey(key); isBid {
