@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -14,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
@@ -71,7 +69,17 @@ func TestEmptyDisksOnAnOldFileFoundNothingWithoutTheCommand(t *testing.T) {
 
 // The voter was down as its seat moved, and the others have since lost their disks. Only its follower knows who voted last.
 func TestNoNetworkIsFoundedAgainOverAFollowerThatVotedLast(t *testing.T) {
+	requireNoFounding(t, func(string) {})
+}
+
+func TestEmptyVotersFoundNothingOverAFollowerThatVotedLast(t *testing.T) {
+	requireNoFounding(t, func(data string) { require.NoError(t, os.RemoveAll(data)) })
+}
+
+func requireNoFounding(t *testing.T, harm func(votersFolder string)) {
+	t.Helper()
 	n, sh, startFollower, startOthers := demoteAtAFounding(t)
+	harm(filepath.Join(sh.dir, "data"))
 	require.NoError(t, startOthers())
 	var log bytes.Buffer
 	voter := sh.command("relay", "--config", "relay.toml")
@@ -105,20 +113,4 @@ func demoteAtAFounding(t *testing.T) (n *network, sh *shell, startFollower, star
 		require.NoError(t, os.Remove(filepath.Join(n.Dir, name, "data", "rosters.json")))
 	}
 	return n, sh, startFollower, startOthers
-}
-
-func TestEmptyVotersFoundNothingOverAFollowerThatVotedLast(t *testing.T) {
-	n, sh, _, startOthers := demoteAtAFounding(t)
-	require.NoError(t, os.RemoveAll(filepath.Join(sh.dir, "data")))
-	require.NoError(t, startOthers())
-	voter := sh.command("relay", "--config", "relay.toml")
-	require.NoError(t, voter.Start())
-	t.Cleanup(func() { _, _ = voter.Process.Kill(), voter.Wait() })
-	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Ready || strings.Contains(s.Roster.Note, "us-east-2") })
-	time.Sleep(3 * n.eth.SlotDuration)
-	var breach error
-	if n.call(t, usEast, "/relay/v1/data/bidtraces/builder_blocks_received?slot=1", jsonType, nil).status == http.StatusOK {
-		breach = errors.New("the voters vouch for a slot of the old network, whose last voter they have not heard")
-	}
-	knownbug.Expect(t, "X8", breach)
 }

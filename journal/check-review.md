@@ -916,3 +916,7 @@ In `mutants_feed_test.go`, the mutant of `gossip/chain.go` that ignores a parent
 J1's test is a plain one. Its block now takes stake, is asked for as a proposer would, and fools one region's simulator from the start. It drops the `available` violations of its refusals, since P2 leaves no other answer. This awaits a second reader.
 
 `TestPiecesTravelWhileTheRestIsUploaded` demanded all twelve copies in three hops. It now demands nine in three, and the entry region's other three in two more, since those [wait for the manifest](one-launch.md) or 15 ms.
+
+## Empty voters at a founding (X8)
+
+Its test is a plain one. It shares the body of `TestNoNetworkIsFoundedAgainOverAFollowerThatVotedLast`, so it also demands the 503, and the voter's exit once the follower is back. This awaits a second reader.

@@ -19,8 +19,8 @@ import (
 )
 
 // A new network takes what its voters have for all that there is, so none of its followers may have voted last in the old one.
-// A voter may have been down as a seat moved. So one with a folder of the old network takes no part, which holds
-// the founding back, until each follower has said so itself.
+// A voter may have been down as a seat moved. So one whose folder or roster tells of an old network takes no part,
+// which holds the founding back, until each follower has said so itself.
 
 const (
 	askPast = rpc.Procedure[struct{}, past]("relay.past")
@@ -46,7 +46,7 @@ type refounding struct {
 // checkFounding keeps a voter, and so its network, from starting on a first roster that would deny what the last network confirmed.
 func (r *Relay) checkFounding(last datadir.Voted) error {
 	installed := r.rosterFile.Load()
-	if last.Seats == nil || installed.Replaces != 0 || installed.Network() == last.Network {
+	if last.Seats == nil && !installed.FoundedAgain || installed.Replaces != 0 || installed.Network() == last.Network {
 		return nil
 	} else if r.refounding.lastSeats = last.Seats; !r.setup.Self.Voter {
 		return nil
@@ -75,7 +75,11 @@ func (r *Relay) hearFollowers(ctx context.Context) error {
 		asked := slices.Concat(*unheard, slices.DeleteFunc(slices.Clone(r.setup.Roster.Relays), func(m config.Member) bool { return !m.Voter || m.ID == r.setup.Self.ID }))
 		said, failures := make([]past, len(asked)), make([]error, len(asked))
 		for i, m := range asked {
-			calls.Go(func() { said[i], failures[i] = askPast.Call(round, r.calls, m.ID, struct{}{}) })
+			calls.Go(func() {
+				if said[i], failures[i] = askPast.Call(round, r.calls, m.ID, struct{}{}); said[i].Over {
+					cancel() // a voter with a new disk need not wait for the silent
+				}
+			})
 		}
 		calls.Wait()
 		cancel()

@@ -22,6 +22,7 @@ That is `TestADemotedVotersBidsAreNotDenied`, which is expected to fail.
 **Fixed.** [Slots' records](../slot-records.md) did not end it, since the stale voter has none of the later slots. So a voter whose folder comes from another network now takes no part until each follower has said whether it voted last, and exits if one did.
 A new network has no such folder, and waits for no follower. `TestNoNetworkIsFoundedAgainOverAFollowerThatVotedLast` plays the tester's case on running relays, and replaces the test above, which had no founding in it.
 
-The cost is that a follower which never starts must be left out of the new roster. If every voter has an empty disk, nothing tells the founding from a new network's. A network of one voter has no peer to hold back.
+The cost is that a follower which never starts must be left out of the new roster. A network of one voter has no peer to hold back.
 
-So X8 is still open for voters with empty disks. `TestEmptyVotersFoundNothingOverAFollowerThatVotedLast` is expected to fail: on running relays they answer 200 for an old slot while that follower is down. It stores no bid first.
+**Voters with empty disks** could not tell that founding from a new network's, and answered 200 for an old slot while the follower was down. Now `roster refound` writes `founded_again = true`, which an edit by hand keeps, and such a voter waits too.
+Waiting in every founding would have each voter call every follower, and one that never starts would stop a new network. `TestEmptyVotersFoundNothingOverAFollowerThatVotedLast` was the expected failure, and now has the other test's assertions.

@@ -45,6 +45,7 @@ func (r *Roster) Refounded(change Change, by time.Time) (*Roster, error) {
 		return nil, err
 	}
 	next.Found(by)
+	next.FoundedAgain = true
 	next.FirstLevel = max(r.FirstLevel, change.Reached, level.Oldest) // a member may be holding the level back
 	last, err := r.WithVoting(change.Voting)
 	if err != nil {

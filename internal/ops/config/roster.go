@@ -22,6 +22,8 @@ type Roster struct {
 	Format uint8 `toml:"format,omitempty"`
 	// FoundBy is when the voters of a first roster stop taking empty disks for a new network.
 	FoundBy *time.Time `toml:"found_by,omitempty"`
+	// FoundedAgain marks a first roster that takes the place of another network's, which its voters' disks may not show.
+	FoundedAgain bool `toml:"founded_again,omitempty"`
 	// FirstLevel is the level at which the network was founded. v0.6.0 wrote none.
 	FirstLevel level.Level `toml:"first_level,omitempty"`
 	// Version counts from 1. Each later one names the roster that it Replaces, and

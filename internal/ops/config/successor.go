@@ -61,7 +61,7 @@ func (r *Roster) Fingerprint() roster.Fingerprint {
 // out the builders, which replicate apart from rosters.
 func (r *Roster) File() *membership.File {
 	shared := *r
-	shared.Builders, shared.Blocked, shared.Draft, shared.FoundBy = nil, nil, 0, nil
+	shared.Builders, shared.Blocked, shared.Draft, shared.FoundBy, shared.FoundedAgain = nil, nil, 0, nil, false
 	document, err := toml.Marshal(shared)
 	if err != nil {
 		panic(err) // it holds only plain data
@@ -125,7 +125,7 @@ func (r *Roster) Next(change Change) (*Roster, error) {
 
 func (r *Roster) changed(change Change) (*Roster, error) {
 	next := *r
-	next.Regions, next.Relays, next.FoundBy = slices.Clone(r.Regions), slices.Clone(r.Relays), nil
+	next.Regions, next.Relays, next.FoundBy, next.FoundedAgain = slices.Clone(r.Regions), slices.Clone(r.Relays), nil, false
 	if err := next.apply(change); err != nil {
 		return nil, err
 	}
