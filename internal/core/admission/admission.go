@@ -44,7 +44,6 @@ type Replicator interface {
 	Striped(placement.Placement) bool
 	Stage(replication.Upload, placement.Placement)
 	Pledge(replication.Upload, placement.Placement)
-	Withdraw(*auction.Bid)
 	Start(host.RequestID, replication.Upload, placement.Placement)
 }
 

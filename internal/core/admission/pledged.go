@@ -47,7 +47,6 @@ func (a *Admission) redeem(w *waiting, pledged *auction.Bid, upload replication.
 	switch a.settle(w, refusal, work); {
 	case refusal != nil:
 		a.count(w.account, -1)
-		a.config.Replicator.Withdraw(pledged.AsPledged(false))
 		if w.launched {
 			a.tellScheduler(&message.Sent{Key: offered, Rank: w.Rank, Done: true, Returned: true})
 		}

@@ -161,9 +161,6 @@ func (a *Admission) Validated(request host.RequestID, upload replication.Upload,
 		a.replicate(w)
 		return
 	}
-	if w.staged != nil {
-		a.config.Replicator.Withdraw(w.staged)
-	}
 	if w.launched {
 		a.tellScheduler(&message.Sent{Key: offered, Rank: w.Rank, Done: true, Returned: refusal != nil})
 	}
@@ -223,7 +220,6 @@ func (a *Admission) settle(w *waiting, refusal *auction.Refusal, work time.Durat
 // replicate judges a bid once more, since a firm one that cannot be sold would leave its proposer with no header.
 func (a *Admission) replicate(w *waiting) {
 	if refusal := a.whyNotTake(w.upload.Bid); refusal != nil {
-		a.config.Replicator.Withdraw(w.upload.Bid)
 		a.tellScheduler(&message.Sent{Key: w.Key, Rank: w.Rank, Done: true, Returned: true})
 		a.refuse(refusal, w)
 		return

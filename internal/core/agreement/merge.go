@@ -136,6 +136,12 @@ func (w *Words) Unknown(most int) (names []message.BidName) {
 	return names
 }
 
+// Echoed reports whether any voter has echoed a bid for a moment that is remembered.
+func (w *Words) Echoed(bid *auction.Bid) bool {
+	name := message.NameBid(bid.StepID())
+	return slices.ContainsFunc(w.of(bid.Key), func(e echo) bool { return e.name == name })
+}
+
 // Identify gives a bid to the echoes that came before it.
 func (w *Words) Identify(bid *auction.Bid) *Words {
 	next, name := w, message.NameBid(bid.StepID())

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/agreement"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
@@ -32,7 +33,7 @@ func (g *Gossip) NewPull(depth register.Depth) *message.Pull {
 	auctions := g.window.Auctions()
 	pull := &message.Pull{
 		Asked: g.host.Stamp(), TipVersions: g.tips.Versions(), Auctions: make([]message.Known, len(auctions)),
-		Depth: depth, Unproved: g.Visibility.Spoken(), Lacks: g.Visibility.Words().Unknown(maxLacks),
+		Depth: depth, Unproved: g.Visibility.Spoken(), Lacks: g.Visibility.Lacks(maxLacks),
 	}
 	pull.Recovering = g.host.Self.Voter && g.parts.VouchesFrom() > g.window.Oldest()
 	pull.Notices, pull.Lanes = g.host.Notices.Known(g.host.Self.ID), g.knownLanes()
@@ -65,7 +66,7 @@ func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
 		state.Freshness[i].From = max(state.Freshness[i].From, state.Notices.From)
 	}
 	asker, _ := g.host.Roster.Member(to.Peer)
-	state.Held, state.Progress = held, g.Visibility.Describe(asker.Voter)
+	state.Held, state.Progress.Words = held, g.Visibility.Tell(agreement.Everyone)
 	if !asker.Voter {
 		state.TimeDoubt, state.Links = g.clock.Doubt(), g.host.Peers.Links()
 	}
@@ -180,7 +181,6 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 
 	// Only now, with the whole reply merged, is this relay as fresh as the sender.
 	unknown := g.mergeNamed(state.Named...)
-	g.OnAttempts(state.Progress.Attempts)
 	g.Visibility.Absorb(&state.Progress.Words)
 	if unknown {
 		h.Send(from, g.pullOf(from.Peer, register.AllSteps)) // its Valid was lost
@@ -199,16 +199,6 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 		g.voter.heard(from, state)
 	} else {
 		g.follower.heard(from, state)
-	}
-}
-
-// OnAttempts merges news of attempts. Stamps are as good as the receipts that first bore them, which may have been lost.
-func (g *Gossip) OnAttempts(attempts []message.Attempt) {
-	for i := range attempts {
-		g.Visibility.Hear(&attempts[i])
-		if step, found := g.Visibility.Stamped(attempts[i].Name); found {
-			g.mergeNamed(step)
-		}
 	}
 }
 

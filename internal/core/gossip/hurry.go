@@ -24,6 +24,12 @@ const (
 // Hurry seeks proof of a moment, and arranges a tick for when it is worth calling again.
 func (g *Gossip) Hurry(moment time.Duration) {
 	h := g.host
+	if v := g.voter; v != nil {
+		// What it lacks is probably on its way.
+		if v.keepPushing(message.MilliOf(h.NetworkTime + askedFor)); v.beating && !h.Due(h.Now+moment+2*wordBeat-h.NetworkTime) {
+			return
+		}
+	}
 	wait := min(max((h.NetworkTime-moment)/3, h.Peers.Reach(h.Now)/3, hurryInterval), slowestHurry)
 	if g.polledSince() < g.hurriedAt {
 		wait = slowestHurry
@@ -84,11 +90,11 @@ func (v *voter) hurry(moment time.Duration, first bool) {
 	}
 }
 
-// awaited reports whether, in a burst, proof needs a region whose words have too little lead left to last until the next.
+// awaited reports whether, in a burst with no pushes, proof needs a region whose words have too little lead left to last until the next.
 func (v *voter) awaited(region roster.Region) bool {
 	h := v.host
 	roundTrip := h.Peers.RoundTrip(region)
-	return h.Now < v.burstUntil && roundTrip <= h.Peers.MajorityRoundTrip(h.Now) && h.Peers.ReachFrom(region, h.Now)-roundTrip/2 < shortestRound
+	return !v.beating && v.asked() && h.Now < v.burstUntil && roundTrip <= h.Peers.MajorityRoundTrip(h.Now) && h.Peers.ReachFrom(region, h.Now)-roundTrip/2 < shortestRound
 }
 
 func (f *follower) hurry(moment time.Duration) {

@@ -1,49 +1,97 @@
 package gossip
 
 import (
+	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/visibility"
 )
 
-// Every reply has the voters' words. In a calm they lead the clock, and that is soon enough. While bids are being stored
-// they cannot, so they are pushed too. At each beat a region's voters hand theirs to one of them in turn, which tells every voter.
+// Every reply has the voters' words, but they come too seldom for a proposer. So while one may ask they are pushed too. At each
+// beat a region's voters hand theirs to one of them in turn. It tells the regions that count on them, and at every other beat all.
 
 const (
-	wordBeat = 20 * time.Millisecond
-	// gathering is how long the one whose turn it is waits for the last of its neighbours' words.
-	gathering = 5 * time.Millisecond
+	wordBeat = visibility.Beat
+	// gathering is how long the one whose turn it is waits for most of its neighbours' words.
+	gathering = 3 * time.Millisecond
+	// Words are pushed from this part of a slot before its start, and for askedFor after a request that has had to wait.
+	askedBefore, askedFor = 10, 2 * time.Second
 )
 
 // speaking is a voter's part in that.
 type speaking struct {
+	beating                  bool
 	nextBeat, tellAt, toldAt time.Duration
-	// gathered counts the words that it has been handed since it last told.
-	gathered int
-	// heldBack is set if its word was at the last beat, so that it still has to say how that ended.
-	heldBack bool
+	// gathered counts the words that it has been handed since it last told, when most reached toldUntil.
+	gathered  int
+	toldUntil message.Milli
+	// askedUntil is the network time until which some request keeps words coming.
+	askedUntil message.Milli
+}
+
+// Asked reports whether proposers may be asking for headers.
+func (g *Gossip) Asked() bool { return g.voter != nil && g.voter.asked() }
+
+func (v *voter) asked() bool {
+	h := v.host
+	if left := v.askedUntil.Time() - h.NetworkTime; left > 0 && left <= 2*askedFor {
+		return true
+	}
+	for _, a := range v.window.Auctions() {
+		if len(a.Records) > 0 && v.sells(a.Key.Slot) {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *voter) sells(slot auction.Slot) bool {
+	h := v.host
+	since := h.NetworkTime - h.SlotStart(slot)
+	return since <= h.Deadlines(slot).Header && h.Due(h.Now-since-h.SlotDuration/askedBefore)
+}
+
+// keepPushing has words pushed until a time, unless only a wrong clock explains that.
+func (v *voter) keepPushing(until message.Milli) {
+	h := v.host
+	latest := message.MilliOf(h.NetworkTime + 2*askedFor)
+	if until > latest || until.Time() <= h.NetworkTime || until <= v.askedUntil && v.askedUntil <= latest {
+		return
+	}
+	if v.askedUntil = until; !v.beating && v.pushesHelp() {
+		h.WakeAt(h.Now)
+	}
+}
+
+// pushesHelp is false over short links, where a relay that waits can fetch the words itself, and on full cores, where they would delay the burst.
+func (v *voter) pushesHelp() bool {
+	h := v.host
+	return h.Peers.Reach(h.Now) > shortestRound/2 && !h.Peers.ShortOfCPU(h.Now)
 }
 
 func (v *voter) pushWords() {
 	h := v.host
-	// Over short links a relay that waits can fetch the words itself. Pushes are half of a burst's messages, so on full cores they delay it.
-	helps := h.Peers.Reach(h.Now) > shortestRound/2 && !h.Peers.ShortOfCPU(h.Now)
-	if h.Now >= v.nextBeat {
-		was := v.heldBack
-		if v.heldBack = helps && v.Visibility.HeldBack(); was {
-			v.handOver()
-		}
-		v.nextBeat = h.Now + wordBeat - (h.NetworkTime%wordBeat+wordBeat)%wordBeat
-	}
-	if v.heldBack || helps && v.Visibility.Busy() {
-		h.WakeAt(v.nextBeat)
+	was, freed := v.beating, v.Visibility.Freed()
+	switch v.beating = v.asked() && v.pushesHelp(); {
+	case !v.beating:
+		v.Visibility.Beating(host.Forever)
+	case !was:
+		v.Visibility.Beating(h.Now)
+		fallthrough
+	case h.Due(v.nextBeat) || freed:
+		v.handOver()
+		v.nextBeat = h.After(wordBeat - (h.NetworkTime%wordBeat+wordBeat)%wordBeat)
 	}
 	if h.Due(v.tellAt) {
-		v.tellAt, v.toldAt, v.gathered = host.Forever, h.Now, 0
-		h.Broadcast(v.others, v.said(false))
+		v.tell()
 	}
 }
+
+func (v *voter) turn() int { return int((v.host.NetworkTime + wordBeat/4).Abs() / wordBeat) }
 
 func (v *voter) handOver() {
 	h := v.host
@@ -55,31 +103,44 @@ func (v *voter) handOver() {
 	if prompt > 0 {
 		up = up[:prompt]
 	}
-	turn := (h.NetworkTime + wordBeat/2).Abs() / wordBeat
-	h.Send(host.Direct(up[int(turn)%len(up)]), v.said(true))
+	h.Send(host.Direct(up[v.turn()%len(up)]), v.said(true))
 }
 
 func (v *voter) said(passOn bool) *message.Said {
-	return &message.Said{Words: v.Visibility.Tell(v.Visibility.Words().Region(v.host.Self.Region)), PassOn: passOn}
+	return &message.Said{Words: v.Visibility.Tell(v.Visibility.Words().Region(v.host.Self.Region)), PassOn: passOn, AskedUntil: v.askedUntil}
 }
 
 // OnSaid merges words that a voter has pushed.
 func (g *Gossip) OnSaid(m *message.Said) {
 	g.Visibility.Absorb(&m.Words)
-	if m.PassOn && g.voter != nil {
+	if g.voter == nil {
+		return
+	}
+	if g.voter.keepPushing(m.AskedUntil); m.PassOn {
 		g.voter.gather()
 	}
 }
 
-// gather counts a word that has been handed over. One that comes too late for this beat goes with the next.
 func (v *voter) gather() {
-	h := v.host
-	if h.Now-v.toldAt < wordBeat-gathering {
+	if v.gathered++; v.gathered >= v.host.Roster.Copies(v.host.Self.Region) {
+		v.tell()
+	} else {
+		v.tellAt = min(v.tellAt, v.host.After(gathering))
+	}
+}
+
+// tell passes the region's words on. Those that came too late for this beat go with the next, unless they take most further.
+func (v *voter) tell() {
+	h, said := v.host, v.said(false)
+	v.tellAt, v.gathered = host.Forever, 0
+	until := said.Words.Reach(h.Roster.Copies(h.Self.Region))
+	if h.Now-v.toldAt < wordBeat*3/4 && (until-v.toldUntil).Time() < wordBeat/2 {
 		return
 	}
-	wait := gathering
-	if v.gathered++; v.gathered >= len(h.Peers.VotersUp(h.Self.Region, h.Now)) {
-		wait = 0
+	v.toldAt, v.toldUntil = h.Now, until
+	to := v.others
+	if listeners := v.Visibility.Listeners().With(h.Self.Region); v.turn()%2 == 1 {
+		to = slices.DeleteFunc(slices.Clone(to), func(id roster.RelayID) bool { return !listeners.Has(h.Roster.RegionOf(id)) })
 	}
-	v.tellAt = min(v.tellAt, h.After(wait))
+	h.Broadcast(to, said)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/visibility"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
 // maxBehind is the longest that a request is expected to take to reach a relay.
@@ -18,6 +19,7 @@ const maxBehind = 150 * time.Millisecond
 
 var (
 	unproved  = auction.Refuse(auction.Unavailable, "this relay has heard too few voters to be sure of the winner at the request's date")
+	unstored  = auction.Refuse(auction.Unavailable, "this relay has yet to hear that most regions hold the winner at the request's date")
 	forgotten = auction.Refuse(auction.Unavailable, "this relay no longer knows the winner at the request's date: the request came late or from a slow clock, the relay was held up, or the voters in its reach differed")
 	passed    = auction.Refuse(auction.Unavailable, "this relay was too slow to serve the winner at the request's date, and a better bid has fallen due since")
 	withdrawn = auction.Refuse(auction.Unavailable, "the winner at the request's date may have been replaced")
@@ -46,6 +48,8 @@ type view struct {
 	// freshAsOf, if set, reports whether the register's winner as of a moment keeps P2, whatever deadlines have passed.
 	freshAsOf func(auction.Slot, time.Duration) bool
 	notes     Notes
+	// record, if set, finds a bid that is no longer a step.
+	record func(auction.Hash) *window.Record
 }
 
 // winner returns the bid that every relay names for a date, or why this one cannot and what it expects.
@@ -59,6 +63,12 @@ func (v view) winner(date time.Duration) (*auction.Bid, *auction.Refusal) {
 		}
 		return v.lanes.Winner(v.key, v.register, date, v.now), unproved
 	}
+	if bid != nil {
+		// Another relay may have its receipts and have served it, so the next best is no answer.
+		if bid = v.stored(bid); bid == nil {
+			return nil, unstored
+		}
+	}
 	if !v.isFresh(bid) {
 		return bid, passed
 	}
@@ -69,6 +79,24 @@ func (v view) winner(date time.Duration) (*auction.Bid, *auction.Refusal) {
 		return nil, withdrawn
 	}
 	return bid, nil
+}
+
+// stored returns an echoed bid with its header if most regions are known to hold it, and otherwise nil.
+func (v view) stored(echoed *auction.Bid) *auction.Bid {
+	if v.record != nil {
+		if r := v.record(echoed.StepID()); r != nil && r.Stored {
+			return r.Bid
+		}
+		return nil
+	}
+	steps := v.register.Steps()
+	if echoed.Replaceable() {
+		steps = v.lanes.Of(echoed.Rank.Builder).Steps()
+	}
+	if at := slices.IndexFunc(steps, func(s register.Step) bool { return register.Compare(s.Bid, echoed) == 0 }); at >= 0 {
+		return steps[at].Bid
+	}
+	return nil
 }
 
 // latest returns the winner for a query that has no date.
@@ -150,7 +178,7 @@ func (s *Server) nameWinner(r *request, key auction.Key, held *register.Register
 	h := s.host
 	var bid *auction.Bid
 	var refusal *auction.Refusal
-	v := view{key, held, s.window.Lanes(key), s.window.Unpledged(key), s.gossip.Visibility.Words(), h.Now, h.NetworkTime, freshUntil, h.Now - r.askedAt + r.Age, s.gossip.FreshAsOf, s.Notes}
+	v := view{key, held, s.window.Lanes(key), s.window.Unpledged(key), s.gossip.Visibility.Words(), h.Now, h.NetworkTime, freshUntil, h.Now - r.askedAt + r.Age, s.gossip.FreshAsOf, s.Notes, s.window.Record}
 	if r.Moment != nil {
 		bid, refusal = v.winner(*r.Moment)
 	} else {
@@ -166,7 +194,7 @@ func (s *Server) nameWinner(r *request, key auction.Key, held *register.Register
 		}
 	}
 	switch {
-	case refusal == unproved && !s.hasWaited(r, proofPatience):
+	case (refusal == unproved || refusal == unstored) && !s.hasWaited(r, proofPatience):
 		s.gossip.Hurry(*r.Moment)
 		return false
 	case refusal != nil:

@@ -92,6 +92,12 @@ func (k *Keeper) Stored(bid *auction.Bid) {
 	}
 }
 
+// Mark returns a step that is not stored yet as it would be if it were.
+func (k *Keeper) Mark(step register.Step) register.Step {
+	step.Lowered, step.PassedOver = k.lowering(step.Bid), k.node.PassesOver(step.Bid)
+	return step
+}
+
 // passOver marks the bids that may not be sold for now. Voters echo the next best, so relays still agree on each date.
 func (k *Keeper) passOver() {
 	for _, parent := range k.window.Parents() {

@@ -16,8 +16,9 @@ type Copy struct {
 	Holders  placement.Placement
 	NewBytes int
 	// Staged is set while the bid is still being checked.
-	Staged  bool
-	Attempt Attempt
+	Staged bool
+	// Date is set once it is valid.
+	Date *Date
 	// Raises, Sequence and Pledged are the bid's, which its payload does not show.
 	Raises   bool
 	Sequence uint64
@@ -36,23 +37,27 @@ type Write struct {
 type Persisted struct {
 	Write  Write
 	Synced bool
-	// NotBefore is the sender's mark from when the copy came. The receipt is stamped no earlier.
-	NotBefore Milli
 }
 
 // Receipt says that most of a region's voters have synced a bid. Before Gloas, one for a staged copy only frees room in a scheduler's window.
 type Receipt struct {
 	Write   Write
 	Receipt register.Receipt
-	Attempt Attempt
+	// Dated is set if the sender knows the bid to be valid, for a voter that has missed its Valid.
+	Dated *Dated
+}
+
+// Dated is enough of a valid bid to echo it.
+type Dated struct {
+	Bid  Contender
+	Date Date
 }
 
 // Valid says that a bid has passed every check, and asks for a Vote. Of a pledged bid it says only that it may be served.
 type Valid struct {
-	Asked Stamp
-	Bid   auction.Bid
-	// Attempt has this message's own stamp.
-	Attempt  Attempt
+	Asked    Stamp
+	Bid      auction.Bid
+	Date     Date
 	Receipts register.Receipts
 	// SentTo are the relays that the payload is on its way to.
 	SentTo []roster.RelayID

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -9,7 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-var _ = kinds.Add(&Overdue{}, &Said{})
+var _ = kinds.Add(&Said{})
 
 // Milli is a network time in whole milliseconds, as a proposer's date is.
 type Milli int64
@@ -32,34 +33,12 @@ func NameBid(id auction.Hash) (name BidName) {
 	return name
 }
 
-// AttemptName names one entry relay's attempt to store a bid.
-type AttemptName struct {
-	Bid   BidName
+// Date is an entry relay's word that a bid is valid, and should be served from a moment on.
+type Date struct {
+	At    Milli
 	Entry roster.RelayID
-}
-
-// NameAttempt returns the name of an entry relay's attempt for the bid with an ID.
-func NameAttempt(id auction.Hash, entry roster.RelayID) AttemptName {
-	return AttemptName{Bid: NameBid(id), Entry: entry}
-}
-
-// Attempt is what is known of the stamps that will say when a bid becomes visible.
-type Attempt struct {
-	Name AttemptName
-	// Valid is the entry relay's stamp, and Receipts are the coordinators'.
-	Valid    Bound
-	Receipts []Bound
-	// Bid is left out of gossip while it is new, as the readers have nearly always just heard it.
-	Bid *Contender
-}
-
-// Bound is an issuer's stamp if it is Final, and until then the earliest that the stamp can be.
-type Bound struct {
-	Issuer roster.RelayID
-	At     Milli
-	Final  bool
-	// Withdrawn says that the issuer no longer expects to stamp. If it does after all, that will be well after it says so.
-	Withdrawn bool
+	// To are the regions whose receipts it counts on.
+	To roster.Regions
 }
 
 // Contender is enough of a bid to tell whether it could win.
@@ -71,25 +50,26 @@ type Contender struct {
 	Pledged  bool
 }
 
+// ContenderOf returns a bid's.
+func ContenderOf(b *auction.Bid) Contender {
+	return Contender{Key: b.Key, ID: b.ID, Rank: b.Rank, Sequence: b.Sequence, Pledged: b.Pledged}
+}
+
 // AsBid returns one that has no header.
 func (c *Contender) AsBid() *auction.Bid {
 	return &auction.Bid{Key: c.Key, ID: c.ID, Rank: c.Rank, Sequence: c.Sequence, Pledged: c.Pledged}
 }
 
-// Overdue is an issuer's news that its stamps will be later than was expected.
-type Overdue struct{ Attempts []Attempt }
-
 // Progress says how much of the future the sender of a State knows.
-type Progress struct {
-	Words    Words
-	Attempts []Attempt
-}
+type Progress struct{ Words Words }
 
 // Said has the words of the sender's region.
 type Said struct {
 	Words Words
 	// PassOn asks a neighbour to tell every voter.
 	PassOn bool
+	// AskedUntil is how long some request keeps words coming.
+	AskedUntil Milli
 }
 
 // Words says which bids some voters have echoed, for which moments.
@@ -129,6 +109,15 @@ type Echo struct {
 	Bid    int
 	From   Milli
 	Voters uint64
+}
+
+// Reach returns the moment that so many of the words have come as far as, or zero.
+func (w *Words) Reach(voters int) Milli {
+	if len(w.Spans) < voters {
+		return 0
+	}
+	spans := slices.SortedFunc(slices.Values(w.Spans), func(a, b Span) int { return cmp.Compare(b.Until, a.Until) })
+	return w.At + spans[voters-1].Until
 }
 
 // IsSound reports whether every voter has a span, and every echo a bid.

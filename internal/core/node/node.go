@@ -133,6 +133,7 @@ func New(config Config, now Time) *Node {
 	n.headers.Notes, n.headers.Opinions = n.delivery, n.opinions
 	n.replication = replication.New(h, n.window, n.gossip.Visibility, forReplication{n}, config.BytesPerSecond)
 	n.lanes = lanes.New(h, n.window, forLanes{n})
+	n.gossip.Visibility.Mark = n.lanes.Mark
 	if n.delivery.Lodged = config.Lodged; config.ChainSlot > 0 {
 		n.delivery.HeardChain(config.ChainSlot)
 	}
@@ -168,9 +169,6 @@ func (n *Node) handle(from host.Route, m message.Message) {
 		n.headers.Update()
 	case *message.Reorg:
 		n.gossip.OnReorg(m)
-	case *message.Overdue:
-		n.gossip.OnAttempts(m.Attempts)
-		n.headers.Update()
 	case *message.Said:
 		n.gossip.OnSaid(m)
 		n.headers.Update()

@@ -29,6 +29,8 @@ func (v forReplication) WhyNotAcknowledge(key auction.Key) *auction.Refusal {
 	return nil
 }
 
+func (v forReplication) Asked() bool { return v.n.gossip.Asked() }
+
 func (v forReplication) Merge(bid *auction.Bid, visibleAt time.Duration) {
 	v.n.gossip.Merge(bid, visibleAt, nil)
 }

@@ -33,6 +33,7 @@ type replication struct {
 	auction *window.Auction
 	facts   *facts
 	votes   host.Votes
+	date    message.Date
 	// It was first sent at started, and last at attemptedAt.
 	started, attemptedAt time.Duration
 
@@ -54,16 +55,16 @@ func (r *Replicator) Stage(upload Upload, holders placement.Placement) {
 	bid := upload.Bid
 	other := func(known *window.Record) bool { return known.Bid.ID != bid.ID }
 	if r.PayloadDue(bid.Key.Slot) == 0 || !slices.ContainsFunc(r.window.RecordsOf(bid.Key.Slot, bid.Rank.BlockHash), other) {
-		r.copyTo(upload, holders, true)
+		r.noteLaunch(r.factsOf(bid.Key.Slot, bid.StepID()), upload, holders, true)
+		r.copyTo(upload, holders, nil)
 	}
 }
 
 // Pledge has a pledged bid stored and served. Nothing is tried again and nobody votes, since Start follows if the bid passes.
 func (r *Replicator) Pledge(upload Upload, holders placement.Placement) {
-	a, f := r.learn(upload.Bid, r.stamps.Vouch(upload.Bid).Valid)
-	host.Assert(a != nil && upload.Bid.Pledged, "only a pledged bid in the window is served unproved")
-	r.copyTo(upload, holders, false)
-	news := &message.Valid{Asked: r.Stamp(), Bid: *upload.Bid, Attempt: r.stamps.Vouch(upload.Bid), SentTo: holders.Relays()}
+	host.Assert(upload.Bid.Pledged, "only a pledged bid is served unproved")
+	a, f, date := r.launch(upload, holders)
+	news := &message.Valid{Asked: r.Stamp(), Bid: *upload.Bid, Date: date, SentTo: holders.Relays()}
 	if r.savedIn != a.Key {
 		news.Opening = a.Opening
 	}
@@ -71,47 +72,48 @@ func (r *Replicator) Pledge(upload Upload, holders placement.Placement) {
 	r.noteInFlight(f)
 }
 
-// Withdraw says that Start will not follow Stage, so that no relay waits for the bid. It may be tried again later.
-func (r *Replicator) Withdraw(bid *auction.Bid) {
-	r.stamps.Withdraw(bid.StepID())
-}
-
 // Start replicates a valid bid of an auction in the window, and answers the request when that is done.
 func (r *Replicator) Start(request host.RequestID, upload Upload, holders placement.Placement) {
-	a, f := r.learn(upload.Bid, r.stamps.Vouch(upload.Bid).Valid)
-	host.Assert(a != nil, "only a bid in the window is replicated")
+	a, f, date := r.launch(upload, holders)
 	r.Counts.Started++
-	x := &replication{Upload: upload, request: request, auction: a, facts: f, votes: host.Votes{}, started: r.Now}
-	for _, group := range holders {
-		x.awaited = x.awaited.With(r.Roster.RegionOf(group[0]))
-	}
+	x := &replication{Upload: upload, request: request, auction: a, facts: f, votes: host.Votes{}, date: date, started: r.Now, awaited: r.regionsOf(holders)}
 	r.replications = append(r.replications, x)
-	r.copyTo(upload, holders, false)
 	r.attempted(x, holders)
 }
 
-func (r *Replicator) copyTo(upload Upload, holders placement.Placement, staged bool) {
+// launch dates a bid that may be served, and sends it to its holders.
+func (r *Replicator) launch(upload Upload, holders placement.Placement) (*window.Auction, *facts, message.Date) {
+	f := r.factsOf(upload.Bid.Key.Slot, upload.Bid.StepID())
+	r.noteLaunch(f, upload, holders, false)
+	date := r.date(f, holders)
+	a, _ := r.learn(upload.Bid, date)
+	host.Assert(a != nil, "only a bid in the window is replicated")
+	r.copyTo(upload, holders, &date)
+	return a, f, date
+}
+
+// copyTo sends a payload, which is staged if it has no date.
+func (r *Replicator) copyTo(upload Upload, holders placement.Placement, date *message.Date) {
 	if r.Striped(holders) {
-		send := host.SendPayload{To: holders, Ref: upload.Bid.Ref(), Message: r.order(upload, holders, staged), Urgency: host.Normal}
+		send := host.SendPayload{To: holders, Ref: upload.Bid.Ref(), Message: r.order(upload, holders, date), Urgency: host.Normal}
 		if !upload.Metered {
 			send.Metered = upload.Bid
 		}
 		r.Emit(send)
 		return
 	}
-	r.stamps.Plan(upload.Bid, holders) // so that each copy names every coordinator
 	for _, group := range slices.Backward(holders) {
-		r.SendPayload(host.Direct(group[0]), upload.Bid.Ref(), r.order(upload, placement.At(group[0]), staged), host.Normal)
+		r.SendPayload(host.Direct(group[0]), upload.Bid.Ref(), r.order(upload, placement.At(group[0]), date), host.Normal)
 	}
 }
 
-func (r *Replicator) order(upload Upload, holders placement.Placement, staged bool) *message.Copy {
-	return &message.Copy{Entry: r.Self.ID, Holders: holders, NewBytes: upload.NewBytes, Staged: staged, Raises: upload.Bid.Raises, Sequence: upload.Bid.Sequence, Pledged: upload.Bid.Pledged, Attempt: r.stamps.Plan(upload.Bid, holders)}
+func (r *Replicator) order(upload Upload, holders placement.Placement, date *message.Date) *message.Copy {
+	return &message.Copy{Entry: r.Self.ID, Holders: holders, NewBytes: upload.NewBytes, Staged: date == nil, Date: date, Raises: upload.Bid.Raises, Sequence: upload.Bid.Sequence, Pledged: upload.Bid.Pledged}
 }
 
 // attempted follows the sending of a payload. It asks for the votes, and sets the time to try again.
 func (r *Replicator) attempted(x *replication, holders placement.Placement) {
-	ask := &message.Valid{Asked: r.Stamp(), Bid: *x.Bid, Attempt: r.stamps.Vouch(x.Bid), Receipts: x.facts.receipts}
+	ask := &message.Valid{Asked: r.Stamp(), Bid: *x.Bid, Date: x.date, Receipts: x.facts.receipts}
 	if x.retries == 0 {
 		ask.SentTo, ask.StrangersBytes = holders.Relays(), x.StrangersBytes
 	}
@@ -144,7 +146,7 @@ func (r *Replicator) copyToTheRest(x *replication, retry int) (asked placement.P
 		if retry%2 == 1 {
 			route = r.Detour(coordinator)
 		}
-		r.SendPayload(route, x.Bid.Ref(), r.order(x.Upload, placement.At(coordinator), false), host.Normal)
+		r.SendPayload(route, x.Bid.Ref(), r.order(x.Upload, placement.At(coordinator), new(x.date)), host.Normal)
 		asked = append(asked, []roster.RelayID{coordinator})
 	}
 	return asked
@@ -231,6 +233,8 @@ func (r *Replicator) supervise(x *replication) (finished bool) {
 	var asked placement.Placement
 	if !durable {
 		asked = r.copyToTheRest(x, x.retries)
+		x.date = r.redate(x, asked)
+		r.stamps.Expect(x.Bid, x.date)
 	}
 	r.Counts.Retries++
 	x.retries++

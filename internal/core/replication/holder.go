@@ -24,7 +24,6 @@ type syncing struct {
 	write       message.Write
 	coordinator roster.RelayID
 	started     time.Duration
-	mark        message.Milli
 }
 
 // write is a coordinator's work of getting most of its region's voters to sync one copy.
@@ -33,8 +32,6 @@ type write struct {
 	// bid is nil until the coordinator's own copy has come. Other holders may report before that.
 	bid      *auction.Bid
 	newBytes int
-	// notBefore is the latest of its holders' marks.
-	notBefore message.Milli
 	// asked lists the holders that have been asked, and of those, failed could not sync and holding have.
 	asked, failed, holding []roster.RelayID
 	started, hedgeAt       time.Duration
@@ -46,9 +43,8 @@ func (r *Replicator) OnCopy(order *message.Copy, bid *auction.Bid) {
 	if group == nil || !r.Self.Voter {
 		return
 	}
-	r.stamps.Hear(&order.Attempt)
-	if !order.Staged && order.Attempt.Valid.Final { // were every Valid lost, only the entry relay would know a bid that all wait for
-		if a, f := r.learn(bid, order.Attempt.Valid); a != nil {
+	if order.Date != nil { // were every Valid lost, only the entry relay would know the bid
+		if a, f := r.learn(bid, *order.Date); a != nil {
 			r.mergeIfStored(f)
 		}
 	}
@@ -62,7 +58,7 @@ func (r *Replicator) OnCopy(order *message.Copy, bid *auction.Bid) {
 			return
 		}
 	}
-	r.syncing = append(r.syncing, syncing{write: name, coordinator: group[0], started: r.Now, mark: r.stamps.Mark()})
+	r.syncing = append(r.syncing, syncing{write: name, coordinator: group[0], started: r.Now})
 	r.Emit(Persist{Bid: bid, Staged: order.Staged})
 }
 
@@ -85,7 +81,7 @@ func (r *Replicator) Persisted(job Persist, synced bool) {
 		if s.write.ID != job.Bid.StepID() || s.write.Staged != job.Staged {
 			return false
 		}
-		r.Send(host.Direct(s.coordinator), &message.Persisted{Write: s.write, Synced: synced, NotBefore: s.mark})
+		r.Send(host.Direct(s.coordinator), &message.Persisted{Write: s.write, Synced: synced})
 		return true
 	})
 }
@@ -113,11 +109,13 @@ func (r *Replicator) recruit(w *write, more int) {
 	for _, voter := range r.candidates(r.Self.Region, w.Slot, r.Roster.RegionOf(w.Entry)) {
 		if more > 0 && !slices.Contains(w.asked, voter) {
 			more, w.asked = more-1, append(w.asked, voter)
-			order := &message.Copy{Entry: w.Entry, Holders: placement.Placement{{r.Self.ID, voter}}, NewBytes: w.newBytes, Staged: w.Staged, Raises: w.bid.Raises, Sequence: w.bid.Sequence, Pledged: w.bid.Pledged}
-			order.Attempt = r.stamps.Attempt(message.NameAttempt(w.ID, w.Entry))
-			r.SendPayload(host.Direct(voter), w.bid.Ref(), order, host.Normal)
+			r.SendPayload(host.Direct(voter), w.bid.Ref(), r.orderOf(w, placement.Placement{{r.Self.ID, voter}}), host.Normal)
 		}
 	}
+}
+
+func (r *Replicator) orderOf(w *write, holders placement.Placement) *message.Copy {
+	return &message.Copy{Entry: w.Entry, Holders: holders, NewBytes: w.newBytes, Staged: w.Staged, Raises: w.bid.Raises, Sequence: w.bid.Sequence, Pledged: w.bid.Pledged}
 }
 
 func (r *Replicator) onPersisted(holder roster.RelayID, m *message.Persisted) {
@@ -128,7 +126,7 @@ func (r *Replicator) onPersisted(holder roster.RelayID, m *message.Persisted) {
 	switch {
 	case slices.Contains(w.holding, holder):
 	case m.Synced:
-		w.holding, w.notBefore = append(w.holding, holder), max(w.notBefore, m.NotBefore)
+		w.holding = append(w.holding, holder)
 		r.issueIfHeld(w)
 	case !slices.Contains(w.failed, holder):
 		if w.failed = append(w.failed, holder); w.bid != nil {
@@ -145,20 +143,18 @@ func (r *Replicator) issueIfHeld(w *write) {
 		}
 		return
 	}
-	// A quorum that the stamp did not reach would take this relay for dead, while others served the bid.
-	if r.counts(w.Write) && !r.Peers.HasWayToMost() {
-		return
-	}
 	r.writes = slices.DeleteFunc(r.writes, func(other *write) bool { return other == w })
-	if !r.counts(w.Write) { // only the entry relay's scheduler has a use for it, and it has no stamp
+	if !r.counts(w.Write) { // only the entry relay's scheduler has a use for it
 		r.Broadcast(r.Roster.Voters(r.Roster.RegionOf(w.Entry)), &message.Receipt{Write: w.Write, Receipt: register.Receipt{Region: r.Self.Region}})
 		return
 	}
-	if w.bid != nil {
-		r.stamps.Identify(w.bid, w.Entry) // a slow write outlasts the memory of its attempt
+	receipt := &message.Receipt{Write: w.Write, Receipt: register.Receipt{Region: r.Self.Region, Holders: w.holding}}
+	if w.bid != nil && w.Slot >= r.window.Oldest() {
+		r.factsOf(w.Slot, w.ID).copy = r.orderOf(w, nil)
+		if date := r.stamps.DateOf(w.ID); date != nil {
+			receipt.Dated = &message.Dated{Bid: message.ContenderOf(w.bid), Date: *date}
+		}
 	}
-	stamp, news := r.stamps.Issue(message.NameAttempt(w.ID, w.Entry), w.notBefore)
-	receipt := &message.Receipt{Write: w.Write, Receipt: register.Receipt{Region: r.Self.Region, Holders: w.holding, Everywhere: stamp}, Attempt: news}
 	r.Broadcast(r.Roster.AllVoters(), receipt)
 	if entry, known := r.Roster.Member(w.Entry); known && !entry.Voter {
 		r.Send(host.Direct(entry.ID), receipt)
@@ -170,11 +166,6 @@ func (r *Replicator) tickWrites() {
 		r.Peers.StrainDisk(r.Now)
 	}
 	r.syncing = slices.DeleteFunc(r.syncing, func(s syncing) bool { return r.overdue(s.started) })
-	for _, w := range slices.Clone(r.writes) {
-		if len(w.holding) >= r.Roster.Copies(r.Self.Region) {
-			r.issueIfHeld(w)
-		}
-	}
 	r.writes = slices.DeleteFunc(r.writes, func(w *write) bool {
 		// Those not yet asked are a minority, so they are no use until one of the others has synced.
 		if w.bid != nil && r.Due(w.hedgeAt) && len(w.holding) > 0 && len(w.holding) < r.Roster.Copies(r.Self.Region) {

@@ -5,9 +5,9 @@
 // its entry relay tells every voter, and that a region holds it, which that region's
 // receipt tells them. With the first and most regions' receipts it enters the register.
 //
-// A relay plays three roles. As a bid's entry relay it chooses holders (choose.go) and
+// A relay plays three roles. As a bid's entry relay it chooses holders (choose.go), dates the bid (dating.go) and
 // sees the bid through (entry.go). As a holder it syncs a copy, and may coordinate its
-// region's receipt (holder.go). As a voter it merges the facts, and votes (voter.go).
+// region's receipt (holder.go) and stand in for the entry relay (finish.go). As a voter it merges the facts, and votes (voter.go).
 package replication
 
 import (
@@ -84,10 +84,12 @@ type Node interface {
 	Vote(auction.Key) bool
 	// WhyNotAcknowledge says why a bid that has been saved in an auction would not be served.
 	WhyNotAcknowledge(auction.Key) *auction.Refusal
+	// Asked reports whether proposers may be asking for headers.
+	Asked() bool
 }
 
-// Counts are totals of the bids that entered at this relay.
-type Counts struct{ Started, Retries, Saved uint64 }
+// Counts are totals of the bids that entered at this relay, and of the copies that it sent to finish others.
+type Counts struct{ Started, Retries, Saved, Finishes uint64 }
 
 // Replicator is one relay's share of replication.
 type Replicator struct {
@@ -104,19 +106,20 @@ type Replicator struct {
 	// remiss are the regions that have left a copy unanswered, and given this relay no receipt since.
 	remiss roster.Regions
 	// room is the scheduler's last word on it.
-	room message.Room
+	room    message.Room
+	timings []timing
 	// As a holder, and as a coordinator.
 	syncing []syncing
 	writes  []*write
 	// As a voter.
-	facts    map[attempt]*facts
+	facts    map[auction.Hash]*facts
 	inFlight []*facts
 	owed     []owedVote
 }
 
 // New returns a replicator, which expects payloads to travel at the given rate.
 func New(h *host.Host, w *window.Window, stamps *visibility.Table, node Node, bytesPerSecond int) *Replicator {
-	return &Replicator{Host: h, window: w, stamps: stamps, node: node, bytesPerSecond: bytesPerSecond, facts: map[attempt]*facts{}}
+	return &Replicator{Host: h, window: w, stamps: stamps, node: node, bytesPerSecond: bytesPerSecond, facts: map[auction.Hash]*facts{}}
 }
 
 // Receive handles a message that is replication's, and ignores any other.
@@ -142,11 +145,12 @@ func (r *Replicator) Tick() {
 	r.PayVotes()
 	r.tickReplications()
 	r.tickWrites()
+	r.finishStranded()
 }
 
 // Forget drops what concerns the slots that have left the window.
 func (r *Replicator) Forget() {
-	maps.DeleteFunc(r.facts, func(_ attempt, f *facts) bool { return f.slot < r.window.Oldest() })
+	maps.DeleteFunc(r.facts, func(_ auction.Hash, f *facts) bool { return f.slot < r.window.Oldest() })
 	r.inFlight = slices.DeleteFunc(r.inFlight, func(f *facts) bool { return f.slot < r.window.Oldest() })
 }
 

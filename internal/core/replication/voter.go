@@ -12,26 +12,25 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
-// attempt is a bid and its entry relay. The receipts of two do not mix, since no relay could know how soon a mixture might be visible.
-type attempt struct {
-	id    auction.Hash
-	entry roster.RelayID
-}
-
-// facts is what a relay has heard of one attempt.
+// facts is what a relay has heard of one bid, from whichever entry relays.
 type facts struct {
-	slot  auction.Slot
-	entry roster.RelayID
-	// bid is nil until it is known to be valid, and everywhere is when all should know that.
-	bid        *auction.Bid
-	everywhere time.Duration
-	receipts   register.Receipts
+	slot auction.Slot
+	// bid is nil until it is known to be valid, and entry is the first relay that said so.
+	bid      *auction.Bid
+	entry    roster.RelayID
+	receipts register.Receipts
 	// durable are the regions that are known to hold it, by their receipts or by a vote.
 	durable roster.Regions
 	// firstAt is when the first attempt to store it was heard of, and latestAt the latest.
 	firstAt, latestAt time.Duration
 	// drySince is since when its entry relay has had bids in flight, with none stored.
 	drySince time.Duration
+	// launch is set if it entered here, and copy if this relay has issued a receipt for it.
+	launch *launch
+	copy   *message.Copy
+	// finishes counts this relay's tries to see it through.
+	finishes int
+	finishAt time.Duration
 }
 
 // owedVote is a Valid that this voter cannot vote for yet.
@@ -42,24 +41,25 @@ type owedVote struct {
 	heardAt time.Duration
 }
 
-func (r *Replicator) factsOf(slot auction.Slot, of attempt) *facts {
-	if r.facts[of] == nil {
-		r.facts[of] = &facts{slot: slot, entry: of.entry}
+func (r *Replicator) factsOf(slot auction.Slot, id auction.Hash) *facts {
+	if r.facts[id] == nil {
+		r.facts[id] = &facts{slot: slot}
 	}
-	return r.facts[of]
+	return r.facts[id]
 }
 
 // learn notes that a bid is valid. It returns nils for a slot that has left the window.
-func (r *Replicator) learn(bid *auction.Bid, valid message.Bound) (*window.Auction, *facts) {
+func (r *Replicator) learn(bid *auction.Bid, date message.Date) (*window.Auction, *facts) {
 	a, record := r.window.Learn(bid)
 	if a == nil {
 		return nil, nil
 	}
-	f, everywhere := r.factsOf(bid.Key.Slot, attempt{bid.StepID(), valid.Issuer}), valid.At.Time()
+	f := r.factsOf(bid.Key.Slot, bid.StepID())
 	if f.bid == nil {
-		f.bid, f.everywhere, f.firstAt, f.drySince = record.Bid, everywhere, r.Now, r.Now
+		f.entry, f.firstAt, f.drySince = date.Entry, r.Now, r.Now
 	}
-	f.everywhere = min(f.everywhere, everywhere)
+	f.bid = record.Bid
+	r.stamps.Expect(f.bid, date)
 	return a, f
 }
 
@@ -67,8 +67,7 @@ func (r *Replicator) onValid(from host.Route, m *message.Valid) {
 	if m.Opening != nil {
 		r.window.Open(*m.Opening)
 	}
-	r.stamps.Hear(&m.Attempt)
-	a, f := r.learn(&m.Bid, m.Attempt.Valid)
+	a, f := r.learn(&m.Bid, m.Date)
 	if a == nil {
 		return
 	}
@@ -93,29 +92,29 @@ func (r *Replicator) onValid(from host.Route, m *message.Valid) {
 func (r *Replicator) counts(w message.Write) bool { return !w.Staged || r.PayloadDue(w.Slot) > 0 }
 
 func (r *Replicator) onReceipt(m *message.Receipt) {
-	if !r.counts(m.Write) {
+	if m.Write.Slot < r.window.Oldest() {
 		return
 	}
-	// A coordinator that has restarted cannot say which bid its stamp is for. For a past slot, the slot is enough.
-	r.stamps.Hear(&m.Attempt)
-	if m.Write.Slot < r.window.Oldest() {
-		r.stamps.Identify(&auction.Bid{ID: m.Write.ID, Key: auction.Key{Slot: m.Write.Slot}}, m.Write.Entry)
+	f := r.factsOf(m.Write.Slot, m.Write.ID)
+	if r.time(f, m); !r.counts(m.Write) {
 		return
 	}
 	if record := r.window.Record(m.Write.ID); record != nil {
-		r.stamps.Identify(record.Bid, m.Write.Entry)
+		record.AddHolders(m.Receipt.Holders)
 	}
-	f := r.factsOf(m.Write.Slot, attempt{m.Write.ID, m.Write.Entry})
+	if m.Dated != nil {
+		r.stamps.Expect(m.Dated.Bid.AsBid(), m.Dated.Date)
+	}
 	if f.receipts = f.receipts.Add(m.Receipt); !m.Write.Staged {
 		f.durable = f.durable.With(m.Receipt.Region)
 	}
+	r.stamps.Held(m.Write.ID, f.receipts.Regions())
 	r.mergeIfStored(f)
 	r.acknowledgeIfSaved(m.Write.ID)
 }
 
 // mergeIfStored lets a bid into the register once it is valid and most regions hold it. So
 // whatever is served can be delivered, and a bid that fails or never lands beats nothing.
-// It becomes visible when all should know both, which every relay works out alike.
 func (r *Replicator) mergeIfStored(f *facts) {
 	if f.bid == nil {
 		return
@@ -127,9 +126,10 @@ func (r *Replicator) mergeIfStored(f *facts) {
 	for _, receipt := range f.receipts {
 		record.AddHolders(receipt.Holders)
 	}
-	if heldEverywhere, stored := f.receipts.Stored(r.Roster.Majority()); stored {
+	id := f.bid.StepID()
+	if r.stamps.Held(id, f.receipts.Regions()); len(f.receipts) >= r.Roster.Majority() {
 		r.noteLanded(f)
-		r.node.Merge(f.bid, max(heldEverywhere, f.everywhere))
+		r.node.Merge(f.bid, r.stamps.VisibleFrom(id))
 	}
 }
 

@@ -6,12 +6,19 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/agreement"
-	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// quiet is less than lateness, so a region whose stamp was lost has been silent for longer. One that waits for the same stamp speaks twice in that time.
-const quiet = 40 * time.Millisecond
+// quiet spans two of the beats at which every region's words come.
+const quiet = 4*Beat + 2*hop
+
+// listening is how a voter tells that a region may be lost.
+type listening struct {
+	// heardAt has the last message from each region's voters.
+	heardAt [roster.MaxRegions]time.Duration
+	// beatingSince is since when words have been pushed, or Forever.
+	beatingSince time.Duration
+}
 
 // Heard notes that a message has come from a relay.
 func (t *Table) Heard(from roster.RelayID) {
@@ -20,21 +27,37 @@ func (t *Table) Heard(from roster.RelayID) {
 	}
 }
 
-// doubted returns the voters that may be lost, if this one is about to speak past a step that others may have.
-func (t *Table) doubted(until message.Milli) agreement.Voters {
+// Beating says since when words have been pushed, which is Forever if they are not.
+func (t *Table) Beating(since time.Duration) { t.beatingSince = since }
+
+// Silent returns the other regions that seem lost. While words are pushed that shows within a few beats.
+func (t *Table) Silent() roster.Regions {
 	h := t.host
-	var silent []roster.Region
-	for region := range h.Roster.Regions() {
-		if region != h.Self.Region && h.Now-t.heardAt[region] > quiet {
-			silent = append(silent, region)
+	silent := (1<<h.Roster.Regions() - 1) &^ t.planned().live
+	if !h.HeldUpWithin(hop) { // their words may lie unread
+		for region := range h.Roster.Regions() {
+			if h.Now-quiet-h.Peers.RoundTrip(region) > t.beatingSince && t.isQuiet(region) {
+				silent = silent.With(region)
+			}
 		}
 	}
-	overdue := func(a *attempt) bool {
-		return a.latest() >= t.now()-silence && t.earliest(a, promised) < until && t.open(a) && t.settledFrom(a) > t.spoken
+	return silent.Without(h.Self.Region)
+}
+
+func (t *Table) isQuiet(region roster.Region) bool {
+	return t.host.Now-t.heardAt[region] > quiet+2*t.host.Peers.Queueing()
+}
+
+// doubted returns the voters that may be lost. One that is about to speak past a bid that others may echo goes by less.
+func (t *Table) doubted(passing bool) agreement.Voters {
+	lost := t.Silent()
+	for region := range t.host.Roster.Regions() {
+		if passing && region != t.host.Self.Region && t.isQuiet(region) {
+			lost = lost.With(region)
+		}
 	}
-	if len(silent) == 0 || !slices.ContainsFunc(t.attempts, overdue) {
+	if lost == 0 {
 		return 0
 	}
-	slices.SortStableFunc(silent, func(a, b roster.Region) int { return cmp.Compare(t.heardAt[a], t.heardAt[b]) })
-	return t.words.Spare(silent)
+	return t.words.Spare(slices.SortedStableFunc(lost.All, func(a, b roster.Region) int { return cmp.Compare(t.heardAt[a], t.heardAt[b]) }))
 }

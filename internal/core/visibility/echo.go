@@ -8,32 +8,28 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
-// A voter echoes each step of its register from the moment that it is visible. If it has spoken for that moment
-// already, it echoes late, from the first that it has not. That is always safe, but voters then differ, and a relay
-// needs more of their words. If the ones that it needs are dead, it refuses. So a voter keeps its word short of any step that may be on its way.
+// A voter echoes each moment's winner among the steps that are stored or backed. If it has spoken for a step's date already,
+// it echoes late, from the first moment that it has not. That is always safe, but voters then differ, and a relay needs
+// more of their words. If the ones that it needs are dead, it refuses. So a word stops short of a bid that may yet be backed.
 
-const (
-	// wordLead is how far ahead a voter speaks. A bid's Valid comes about this long before the bid is visible.
-	// A longer lead shortens waits, but voters then differ, and dates are refused if one dies just then.
-	wordLead message.Milli = 30
-	// lateness is how much later than its link explains a stamp may come, and still be echoed on time.
-	lateness message.Milli = 60
-	// hush is how long peers may hold a word that they have taken. A voter that has lost track of its own says nothing
-	// for that long, so it contradicts none, however far out its clock was or is.
-	hush = maxLead + memory
-)
+// hush is how long peers may hold a word that they have taken. A voter that has lost track of its own says nothing
+// for that long, so it contradicts none, however far out its clock was or is.
+const hush = maxLead + memory
 
-// lead returns how far this voter speaks when no step is on its way.
-func (t *Table) lead() message.Milli { return min(t.Mark(), t.now()+wordLead) }
+// outlook is an auction as it will be once its backed bids are stored.
+type outlook struct {
+	key   auction.Key
+	firm  *register.Register
+	lanes register.Lanes
+}
 
 // Speak takes this voter's word as far as it can go.
 func (t *Table) Speak() {
 	h := t.host
-	// The run before may have spoken for these moments. After a pause, the stamps that it should echo lie unread.
+	// The run before may have spoken for these moments. After a pause, the bids that it should echo lie unread.
 	if !h.Self.Voter || h.Now-t.startedAt < hush*time.Millisecond || h.CatchingUp() {
 		return
 	}
@@ -44,123 +40,109 @@ func (t *Table) Speak() {
 	if t.spoken == never {
 		t.spoken = t.after(t.startedAt + maxLead*time.Millisecond - h.Now)
 	}
-	until := t.nextStep(t.lead())
+	until := t.after(t.planned().lead) + 1
+	if until <= t.spoken {
+		return
+	}
+	var room [8]outlook
+	outlooks, passing := room[:0], false
+	for _, a := range t.window.Auctions() {
+		o := t.outlookOf(a, until)
+		stop, passes := t.stopIn(o, until)
+		outlooks, until, passing = append(outlooks, o), stop, passing || passes
+	}
 	if until <= t.spoken {
 		return
 	}
 	var said []agreement.Echo
-	for _, a := range t.window.Auctions() {
-		if last := t.words.Last(h.Self.ID, a.Key); len(a.Lanes()) == 0 {
-			said = t.appendEchoes(said, a.Register.Steps(), last, until)
-		} else {
-			said = t.appendWinners(said, a, last, until)
-		}
+	for _, o := range outlooks {
+		said = t.appendWinners(said, o, until)
 	}
-	t.words, t.spoken = t.words.Say(h.Self.ID, t.spoken, until, t.window.Oldest(), said, t.doubted(until)), until
+	t.words, t.spoken = t.words.Say(h.Self.ID, t.spoken, until, t.window.Oldest(), said, t.doubted(passing)), until
 }
 
-// appendEchoes adds an echo for each step above the last that is the best at some moment before a time.
-func (t *Table) appendEchoes(said []agreement.Echo, steps []register.Step, last *auction.Bid, until message.Milli) []agreement.Echo {
-	for _, step := range slices.Backward(steps) {
-		if register.Compare(step.Bid, last) <= 0 {
-			break
+func (t *Table) outlookOf(a *window.Auction, until message.Milli) outlook {
+	o := outlook{a.Key, &a.Register, a.Lanes()}
+	for _, e := range t.expected {
+		if e.date.At >= until || e.bid.Key.Bare() != a.Key.Bare() || !t.isOpen(e) || !t.isBacked(e) {
+			continue
 		}
-		from := max(message.MilliOf(step.VisibleAt), t.spoken)
-		if message.MilliOf(step.VisibleAt) > t.now()+maxLead { // a wrong clock must not hide a saved bid
-			from = t.spoken
-		}
-		if from < until {
-			said, until = append(said, agreement.Echo{Bid: step.Bid, From: from}), from
+		switch step := (register.Step{Bid: e.bid, VisibleAt: e.date.At.Time()}); {
+		case e.bid.Replaceable():
+			for _, s := range append(t.window.Ceilings(a.Key).Cuts(step), t.Mark(step)) {
+				o.lanes, _ = o.lanes.Merge(s)
+			}
+		case e.bid.Key == a.Key:
+			if o.firm == &a.Register {
+				o.firm = new(a.Register.Clone())
+			}
+			o.firm.Merge(step)
 		}
 	}
-	return said
+	if len(o.lanes) > 0 && a.Key.Slot < t.VouchesFrom() {
+		o.lanes = nil // it may have forgotten a cut that it voted for, and relays take its echo as proof that there was none
+	}
+	return o
 }
 
-// appendWinners is appendEchoes for an auction whose winner can fall. It adds an echo for each change before a time.
-func (t *Table) appendWinners(said []agreement.Echo, a *window.Auction, last *auction.Bid, until message.Milli) []agreement.Echo {
-	lanes := a.Lanes()
-	if a.Key.Slot < t.VouchesFrom() {
-		lanes = nil // it may have forgotten a cut that it voted for, and relays take its echo as proof that there was none
+// stopIn returns the first moment, up to a limit, whose winner is still open. It reports whether a bid is passed by for being late.
+func (t *Table) stopIn(o outlook, limit message.Milli) (_ message.Milli, passing bool) {
+	for _, e := range t.expected {
+		switch at := max(e.date.At, t.now()-lateness, t.spoken); {
+		case e.date.At >= limit || e.bid.Key != o.key || e.isStored() || o.isSettled(e.bid, at) && !t.isBacked(e):
+		case !t.holds(e):
+			passing = passing || !o.isSettled(e.bid, at)
+		case t.isBacked(e):
+			limit = min(limit, e.date.At+lapse) // its echo may fall there
+		default:
+			limit, passing = min(limit, at), passing || at > e.date.At
+		}
 	}
+	return limit, passing
+}
+
+// isSettled reports whether a bid cannot change the winner from a moment on: it or one that takes its place is visible by then.
+func (o outlook) isSettled(bid *auction.Bid, moment message.Milli) bool {
+	reaches := func(bid *auction.Bid) bool {
+		r := o.firm
+		if bid.Replaceable() {
+			r = o.lanes.Of(bid.Rank.Builder)
+		}
+		at, found := r.Reaches(bid)
+		return found && at <= moment.Time()
+	}
+	return reaches(bid) || bid.Pledged && reaches(bid.AsPledged(false)) // its holders may have taken it only once it had passed
+}
+
+// appendWinners adds an echo for each change of an auction's winner before a time.
+func (t *Table) appendWinners(said []agreement.Echo, o outlook, until message.Milli) []agreement.Echo {
+	last := t.words.Last(t.host.Self.ID, o.key)
 	for from := t.spoken; from < until; {
 		next := until
 		reached := func(stamp time.Duration) bool {
 			at := message.MilliOf(stamp)
-			if at <= from || at > t.now()+maxLead {
+			if at <= from || at > t.now()+maxLead { // a wrong clock must not hide a saved bid
 				return true
 			}
 			next = min(next, at)
 			return false
 		}
-		head := func(r *register.Register) register.Step {
-			for _, step := range slices.Backward(r.Steps()) {
-				if reached(step.VisibleAt) {
-					return step
+		head := func(r *register.Register) (step register.Step) {
+			for _, s := range slices.Backward(r.Steps()) {
+				if reached(s.VisibleAt) {
+					step = s
+					break
 				}
 			}
-			return register.Step{}
+			if r == o.firm && !last.Replaceable() && register.Compare(last, step.Bid) > 0 && t.find(last.StepID()).isStored() {
+				step.Bid = last // the clock has moved, and a saved bid's echo never falls
+			}
+			return step
 		}
-		if winner := lanes.Best(a.Key, &a.Register, register.Moment{Head: head, Reached: reached}); register.Compare(winner, last) != 0 {
-			said, last = append(said, agreement.Echo{Key: a.Key, Bid: winner, From: from}), winner
+		if winner := o.lanes.Best(o.key, o.firm, register.Moment{Head: head, Reached: reached}); register.Compare(winner, last) != 0 {
+			said, last = append(said, agreement.Echo{Key: o.key, Bid: winner, From: from}), winner
 		}
 		from = next
 	}
 	return said
-}
-
-// nextStep returns the first moment, up to a limit, at which a step that this voter has yet to get may be visible.
-func (t *Table) nextStep(limit message.Milli) message.Milli {
-	if len(t.attempts) == 0 {
-		return limit
-	}
-	h, floor := t.host, t.now()-lateness
-	// A stamp allows for its issuer's longest link, so one that has not come by a shorter link is later by the difference.
-	var unheard [roster.MaxRegions]message.Milli
-	for region := range h.Roster.Regions() {
-		unheard[region] = floor + max(message.MilliOf(min(h.Peers.ReachFrom(region, h.Now), maxReach*time.Millisecond)-h.Peers.RoundTrip(region)/2), 0)
-	}
-	var due message.Milli
-	soonest := func(b message.Bound) message.Milli {
-		switch {
-		case b.Final:
-			return b.At
-		case max(b.At, due) < t.now()-silence: // see dueAt
-			return forever
-		}
-		return max(promised(b), unheard[h.Roster.RegionOf(b.Issuer)])
-	}
-	for _, a := range t.attempts {
-		if a.latest() < t.now()-silence {
-			continue
-		}
-		if due = t.earliest(a, promised); due >= limit {
-			continue
-		}
-		if at := max(t.earliest(a, soonest), floor, t.spoken); at < limit && at < t.settledFrom(a) {
-			limit = at
-		}
-	}
-	return limit
-}
-
-// HeldBack reports whether a step that may be on its way keeps this voter's word from leading the clock as far as it could.
-func (t *Table) HeldBack() bool {
-	lead := t.lead()
-	return t.nextStep(lead) < lead
-}
-
-// Busy reports whether some stamp is for a moment that this voter has yet to speak for, or may be.
-func (t *Table) Busy() bool {
-	return slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.latest() >= t.now()-silence })
-}
-
-// tickWords keeps the words to what a request could need.
-func (t *Table) tickWords() {
-	if t.host.Now-t.forgotAt < longestBeat*time.Millisecond {
-		return
-	}
-	if t.spoken < t.now()-silence { // nobody has asked, and its word would lapse
-		t.Speak()
-	}
-	t.forgetWords()
 }

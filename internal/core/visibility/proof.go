@@ -1,6 +1,7 @@
 package visibility
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/agreement"
@@ -12,21 +13,24 @@ import (
 // Words returns the voters' words as they are now. The result never changes.
 func (t *Table) Words() *agreement.Words { return t.words }
 
-// Proves reports whether this relay knows the winner at a moment in every auction that a proposer may ask for.
+// Proves reports whether this relay could serve the winner at a moment in every auction that a proposer may ask for.
 func (t *Table) Proves(moment time.Duration) bool {
 	at := message.MilliOf(moment)
 	if !t.words.Reach(at) {
 		return false
 	}
 	for _, a := range t.window.Auctions() {
-		if _, proved := t.words.Winner(a.Key, at); !proved && a.Key.Slot+1 >= t.window.Newest() {
+		if a.Key.Slot+1 < t.window.Newest() {
+			continue
+		}
+		if winner, proved := t.words.Winner(a.Key, at); !proved || winner != nil && !t.find(winner.StepID()).isStored() {
 			return false
 		}
 	}
 	return true
 }
 
-// Spoken returns the time before which a step is too late for this voter to echo as it is stamped.
+// Spoken returns the time before which a step is too late for this voter to echo from its date.
 func (t *Table) Spoken() time.Duration { return t.spoken.Time() }
 
 // Tell returns some voters' words, this one's brought up to date.
@@ -35,27 +39,14 @@ func (t *Table) Tell(voters agreement.Voters) message.Words {
 	return t.words.Describe(voters, t.now())
 }
 
-// Describe returns this relay's progress, for a reply. Only voters have a use for attempts.
-func (t *Table) Describe(forVoter bool) message.Progress {
-	p := message.Progress{Words: t.Tell(agreement.Everyone)}
-	if !forVoter || !t.host.Self.Voter {
-		return p
-	}
-	for _, a := range t.attempts {
-		if t.open(a) || a.withdrawnSince(t.now()-grace) {
-			news := a.news()
-			if a.Valid.At >= t.now()-lifetime { // an older one may have been forgotten
-				news.Bid = nil
-			}
-			p.Attempts = append(p.Attempts, news)
-		}
-	}
-	return p
-}
-
 // Absorb merges words. One that only a wrong clock explains is dropped, or it would outlast that fault.
 func (t *Table) Absorb(m *message.Words) {
-	t.words = t.words.Merge(m, t.host.Self.ID, t.now()+maxLead, func(name message.BidName) *auction.Bid { return t.stored[name].Bid })
+	t.words = t.words.Merge(m, t.host.Self.ID, t.now()+maxLead, func(name message.BidName) *auction.Bid {
+		if k := t.bids[name]; k != nil {
+			return k.bid
+		}
+		return nil
+	})
 }
 
 func (t *Table) forgetWords() {
@@ -64,22 +55,35 @@ func (t *Table) forgetWords() {
 
 // Stored notes a step, whether or not it has raised a register. Some voters may have echoed it before they had a better one.
 func (t *Table) Stored(step register.Step) {
-	if name := message.NameBid(step.Bid.StepID()); t.stored[name].Bid == nil {
-		t.stored[name], t.words = step, t.words.Identify(step.Bid)
+	k := t.know(step.Bid)
+	if k.isStored() {
+		return
+	}
+	t.learn(k, func() { k.step = step })
+	for _, e := range t.expected {
+		if e.known == k && t.now() <= e.date.At+overdue {
+			t.unreliable = t.unreliable.Without(t.host.Roster.RegionOf(e.date.Entry))
+		}
 	}
 }
 
 // Step returns a step that has been noted.
 func (t *Table) Step(name message.BidName) (step register.Step, found bool) {
-	step, found = t.stored[name]
-	return step, found
-}
-
-// Stamped returns the step that an attempt's stamps make, if they are all known and the register lacks it.
-func (t *Table) Stamped(name message.AttemptName) (step register.StepName, found bool) {
-	a := t.find(name)
-	if at := t.earliest(a, stamped); a.Bid != nil && at < t.settledFrom(a) {
-		return register.StepName{ID: a.Bid.AsBid().StepID(), VisibleAt: at.Time()}, true
+	if k := t.bids[name]; k.isStored() {
+		return k.step, true
 	}
 	return step, false
+}
+
+// Lacks returns the names of up to so many bids that have been echoed, and whose receipts a peer may have.
+func (t *Table) Lacks(most int) (names []message.BidName) {
+	for _, e := range t.expected {
+		if e.isStored() || e.date.At > t.now() || len(names) >= most/2 || !t.words.Echoed(e.bid) {
+			continue
+		}
+		if name := message.NameBid(e.bid.StepID()); !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return append(names, t.words.Unknown(most-len(names))...)
 }

@@ -107,7 +107,7 @@ func (w *world) pickyWeather() weather {
 	for range 2 {
 		sky.kinds = append(sky.kinds, reflect.TypeOf(pick[any](w.dice,
 			&message.Receipt{}, &message.Receipt{}, &message.Valid{}, &message.Vote{}, &message.State{}, &message.Copy{},
-			&message.Persisted{}, &message.Overdue{}, &message.Grant{}, &message.Claim{}, &message.ClaimVote{}, &message.Located{}, &message.Fetched{},
+			&message.Persisted{}, &message.Said{}, &message.Grant{}, &message.Claim{}, &message.ClaimVote{}, &message.Located{}, &message.Fetched{},
 		)))
 	}
 	return sky

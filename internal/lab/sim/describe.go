@@ -76,7 +76,7 @@ func (w *world) describe(m message.Message) string {
 	case *message.Persisted:
 		return fmt.Sprintf("Persisted bid %d: %t", numberOf(w.bidOfStep(m.Write.ID).ID), m.Synced)
 	case *message.Receipt:
-		return fmt.Sprintf("Receipt for bid %d at %v, everywhere by %v", numberOf(w.bidOfStep(m.Write.ID).ID), w.named(m.Receipt.Holders), m.Receipt.Everywhere)
+		return fmt.Sprintf("Receipt for bid %d at %v", numberOf(w.bidOfStep(m.Write.ID).ID), w.named(m.Receipt.Holders))
 	case *message.Vote:
 		return fmt.Sprintf("Vote for bid %d", numberOf(w.bidOfStep(m.ID).ID))
 	case *message.Cuts:

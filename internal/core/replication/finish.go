@@ -1,0 +1,58 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// A bid that voters have echoed may have won a date, and no other bid can be served for that. Its entry relay may be dead,
+// and gives up on one that is beaten since. So while proposers may be waiting, the coordinators that hold it see it through.
+
+const (
+	// maxFinishes is as many tries as a request can wait for.
+	maxFinishes = 2
+	// nearEnough is more than two relays differ by on a link, so that they cannot each leave a region to the other.
+	nearEnough = 2 * time.Millisecond
+)
+
+func (r *Replicator) finishStranded() {
+	if !r.node.Asked() || r.Peers.ShortOfCPU(r.Now) { // its copies may only be waiting for cores
+		return
+	}
+	for bid, date := range r.stamps.Stranded {
+		f := r.facts[bid.StepID()]
+		if f == nil || f.bid == nil || f.copy == nil || f.finishes == maxFinishes || f.finishes > 0 && !r.Due(f.finishAt) {
+			continue
+		}
+		r.finish(f, date)
+		f.finishes, f.finishAt = f.finishes+1, r.After(r.Peers.MajorityRoundTrip(r.Now)+2*r.TransferTime(f.copy.NewBytes))
+	}
+}
+
+// finish first races the holders that are late, each further region from the holder nearest to it. It then tries every region.
+func (r *Replicator) finish(f *facts, date message.Date) {
+	silent, held := r.stamps.Silent(), f.receipts.Regions()
+	lacking := (1<<r.Roster.Regions() - 1) &^ held &^ silent
+	if f.finishes == 0 && lacking&^date.To != 0 && (held|lacking&^date.To).Len() >= r.Roster.Majority() {
+		lacking &^= date.To
+	}
+	for region := range lacking.All {
+		nearer := func(other roster.Region) bool {
+			return r.Peers.OneWay(other, region)+nearEnough < r.Peers.OneWay(r.Self.Region, region)
+		}
+		if f.finishes == 0 && slices.ContainsFunc(slices.Collect((held&^silent).All), nearer) {
+			continue
+		}
+		if coordinator, found := r.coordinatorFor(region, f.slot, f.finishes); found {
+			order := *f.copy
+			order.Holders, order.Staged, order.Date = placement.At(coordinator), false, &date
+			r.Counts.Finishes++
+			r.SendPayload(host.Direct(coordinator), f.bid.Ref(), &order, host.Normal)
+		}
+	}
+}

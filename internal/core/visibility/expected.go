@@ -1,0 +1,122 @@
+package visibility
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// A bid that wins a date and is never stored has that date refused. So a voter echoes one that is not stored only
+// while it is backed: a relay that the entry's death would spare has synced it, and can see it through (Stranded).
+
+const (
+	// lateness is how far behind the clock a word waits for a bid to be backed.
+	lateness message.Milli = 60
+	// lapse is how long after its date a bid is given up. Its echo falls then, until it is stored or dated again.
+	lapse message.Milli = 150
+	// overdue is how long after its date a bid that has been echoed is left to its first holders.
+	overdue message.Milli = 30
+)
+
+// expected is one date of a bid. It may have several, from several entry relays or tries, and the first that holds counts.
+type expected struct {
+	*known
+	date   message.Date
+	lapsed bool
+}
+
+// Expect takes a valid bid's date. It drops one that only a wrong clock explains.
+func (t *Table) Expect(bid *auction.Bid, date message.Date) {
+	if _, member := t.host.Roster.Member(date.Entry); !member || bid.Key.Slot < t.window.Oldest() {
+		return
+	}
+	e := expected{known: t.know(bid), date: date}
+	repeated := func(other expected) bool { return other.known == e.known && other.date == date }
+	if date.At+lapse > t.now() && date.At <= t.now()+maxDate+lapse && !slices.ContainsFunc(t.expected, repeated) {
+		t.expected = append(t.expected, e)
+	}
+}
+
+// Held notes the regions whose receipts have come for a bid.
+func (t *Table) Held(id auction.Hash, regions roster.Regions) {
+	if k := t.find(id); k != nil && regions&^k.held != 0 {
+		t.learn(k, func() { k.held |= regions })
+	}
+}
+
+// learn makes a change to what is known of a bid, and arranges a tick if a word had stopped for that.
+func (t *Table) learn(k *known, change func()) {
+	stops := func(e expected) bool { return e.known == k && t.isOpen(e) && !t.isBacked(e) && e.date.At <= t.spoken }
+	stopped := slices.ContainsFunc(t.expected, stops)
+	if change(); stopped && !slices.ContainsFunc(t.expected, stops) {
+		t.freed = true
+		t.host.WakeAt(t.host.Now)
+	}
+}
+
+// Freed reports whether a receipt has let this voter's word go on since the last call.
+func (t *Table) Freed() (freed bool) {
+	freed, t.freed = t.freed, false
+	return freed
+}
+
+func (t *Table) holds(e expected) bool { return t.now() < e.date.At+lapse }
+
+func (t *Table) isOpen(e expected) bool { return !e.isStored() && t.holds(e) }
+
+func (t *Table) isBacked(e expected) bool {
+	h := t.host
+	entry := h.Roster.RegionOf(e.date.Entry)
+	return (e.held.Has(h.Self.Region) || e.held.Without(entry) != 0) && !t.unreliable.Has(entry) && t.mayBeStored(e)
+}
+
+func (t *Table) mayBeStored(e expected) bool {
+	return (e.held | e.date.To&^t.Silent()).Len() >= t.host.Roster.Majority()
+}
+
+// DateOf returns a bid's first date that holds, or nil.
+func (t *Table) DateOf(id auction.Hash) (first *message.Date) {
+	k := t.find(id)
+	for _, e := range t.expected {
+		if e.known == k && t.holds(e) && (first == nil || e.date.At < first.At) {
+			first = &e.date
+		}
+	}
+	return first
+}
+
+// VisibleFrom returns the time from which a bid that is stored just now is served. Voters have spoken past one that has missed its date.
+func (t *Table) VisibleFrom(id auction.Hash) time.Duration {
+	at := t.after(t.planned().longestLead)
+	if date := t.DateOf(id); date != nil {
+		at = date.At
+	}
+	return min(at.Time(), LatestStamp(t.host.NetworkTime))
+}
+
+// expire keeps a date that has lapsed for as long as a request may wait for its bid.
+func (t *Table) expire() {
+	for i, e := range t.expected {
+		if !e.lapsed && !t.holds(e) {
+			if t.expected[i].lapsed = true; !e.isStored() {
+				t.unreliable = t.unreliable.With(t.host.Roster.RegionOf(e.date.Entry))
+			}
+		}
+	}
+	t.expected = slices.DeleteFunc(t.expected, func(e expected) bool {
+		over := e.lapsed && (e.isStored() || e.date.At+lapse+memory < t.now())
+		return over || e.date.At > t.now()+maxDate+lapse || e.bid.Key.Slot < t.window.Oldest()
+	})
+}
+
+// Stranded yields the bids that may have won a date, and that their first holders are late with or cannot store.
+func (t *Table) Stranded(yield func(*auction.Bid, message.Date) bool) {
+	for _, e := range t.expected {
+		if !e.isStored() && (t.now() > e.date.At+overdue || !t.mayBeStored(e)) && t.words.Echoed(e.bid) && !yield(e.bid, e.date) {
+			return
+		}
+	}
+}
