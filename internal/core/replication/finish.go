@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/host"
-	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/visibility"
 )
 
 // A bid that voters have echoed may have won a date, and no other bid can be served for that. Its entry relay may be dead,
@@ -24,33 +24,31 @@ func (r *Replicator) finishStranded() {
 	if !r.node.Asked() || r.Peers.ShortOfCPU(r.Now) { // its copies may only be waiting for cores
 		return
 	}
-	for bid, date := range r.stamps.Stranded {
-		f := r.facts[bid.StepID()]
+	for stranded := range r.stamps.Stranded {
+		f := r.facts[stranded.ID]
 		if f == nil || f.bid == nil || f.copy == nil || f.finishes == maxFinishes || f.finishes > 0 && !r.Due(f.finishAt) {
 			continue
 		}
-		r.finish(f, date)
+		r.finish(f, stranded)
 		f.finishes, f.finishAt = f.finishes+1, r.After(r.Peers.MajorityRoundTrip(r.Now)+2*r.TransferTime(f.copy.NewBytes))
 	}
 }
 
-// finish first races the holders that are late, each further region from the holder nearest to it. It then tries every region.
-func (r *Replicator) finish(f *facts, date message.Date) {
+// finish sends a copy to each region that lacks one. On the first try it leaves that to any holder that is nearer,
+// but for the entry's own, whose links may be the fault.
+func (r *Replicator) finish(f *facts, stranded visibility.Stranded) {
 	silent, held := r.stamps.Silent(), f.receipts.Regions()
-	lacking := (1<<r.Roster.Regions() - 1) &^ held &^ silent
-	if f.finishes == 0 && lacking&^date.To != 0 && (held|lacking&^date.To).Len() >= r.Roster.Majority() {
-		lacking &^= date.To
-	}
+	lacking := (1<<r.Roster.Regions() - 1) &^ held &^ silent &^ stranded.Awaited
 	for region := range lacking.All {
 		nearer := func(other roster.Region) bool {
-			return r.Peers.OneWay(other, region)+nearEnough < r.Peers.OneWay(r.Self.Region, region)
+			return other != r.Roster.RegionOf(stranded.Date.Entry) && r.Peers.OneWay(other, region)+nearEnough < r.Peers.OneWay(r.Self.Region, region)
 		}
 		if f.finishes == 0 && slices.ContainsFunc(slices.Collect((held&^silent).All), nearer) {
 			continue
 		}
 		if coordinator, found := r.coordinatorFor(region, f.slot, f.finishes); found {
 			order := *f.copy
-			order.Holders, order.Staged, order.Date = placement.At(coordinator), false, &date
+			order.Holders, order.Staged, order.Date = placement.At(coordinator), false, &stranded.Date
 			r.Counts.Finishes++
 			r.SendPayload(host.Direct(coordinator), f.bid.Ref(), &order, host.Normal)
 		}

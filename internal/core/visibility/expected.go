@@ -17,25 +17,33 @@ const (
 	lateness message.Milli = 60
 	// lapse is how long after its date a bid is given up. Its echo falls then, until it is stored or dated again.
 	lapse message.Milli = 150
-	// overdue is how long after its date a bid that has been echoed is left to its first holders.
+	// overdue is how much later than its date and links explain a receipt may be.
 	overdue message.Milli = 30
 )
 
 // expected is one date of a bid. It may have several, from several entry relays or tries, and the first that holds counts.
 type expected struct {
 	*known
-	date   message.Date
-	lapsed bool
+	date message.Date
+	// copiedAt is when its copies should be synced, but for the links.
+	copiedAt message.Milli
+	lapsed   bool
 }
 
 // Expect takes a valid bid's date. It drops one that only a wrong clock explains.
 func (t *Table) Expect(bid *auction.Bid, date message.Date) {
-	if _, member := t.host.Roster.Member(date.Entry); !member || bid.Key.Slot < t.window.Oldest() {
+	h := t.host
+	entry, member := h.Roster.Member(date.Entry)
+	if !member || bid.Key.Slot < t.window.Oldest() {
 		return
 	}
 	e := expected{known: t.know(bid), date: date}
+	if t.window.Record(bid.StepID()) != nil && !e.told {
+		t.learn(e.known, func() { e.told = true })
+	}
 	repeated := func(other expected) bool { return other.known == e.known && other.date == date }
 	if date.At+lapse > t.now() && date.At <= t.now()+maxDate+lapse && !slices.ContainsFunc(t.expected, repeated) {
+		e.copiedAt = date.At - message.MilliOf(h.Peers.Floor(roster.Regions(0).With(entry.Region), date.To, h.Now))
 		t.expected = append(t.expected, e)
 	}
 }
@@ -70,12 +78,10 @@ func (t *Table) isOpen(e expected) bool { return !e.isStored() && t.holds(e) }
 func (t *Table) isBacked(e expected) bool {
 	h := t.host
 	entry := h.Roster.RegionOf(e.date.Entry)
-	return (e.held.Has(h.Self.Region) || e.held.Without(entry) != 0) && !t.unreliable.Has(entry) && t.mayBeStored(e)
+	return e.told && (e.held.Has(h.Self.Region) || e.held.Without(entry) != 0) && !t.unreliable.Has(entry) && t.makeMost(e.held|e.date.To&^t.Silent())
 }
 
-func (t *Table) mayBeStored(e expected) bool {
-	return (e.held | e.date.To&^t.Silent()).Len() >= t.host.Roster.Majority()
-}
+func (t *Table) makeMost(regions roster.Regions) bool { return regions.Len() >= t.host.Roster.Majority() }
 
 // DateOf returns a bid's first date that holds, or nil.
 func (t *Table) DateOf(id auction.Hash) (first *message.Date) {
@@ -112,10 +118,29 @@ func (t *Table) expire() {
 	})
 }
 
-// Stranded yields the bids that may have won a date, and that their first holders are late with or cannot store.
-func (t *Table) Stranded(yield func(*auction.Bid, message.Date) bool) {
+// Stranded is a bid that may have won a date, and whose first holders are late or lost.
+type Stranded struct {
+	ID   auction.Hash
+	Date message.Date
+	// Awaited are the regions whose receipts may still come in time.
+	Awaited roster.Regions
+}
+
+// Stranded yields them.
+func (t *Table) Stranded(yield func(Stranded) bool) {
+	h := t.host
 	for _, e := range t.expected {
-		if !e.isStored() && (t.now() > e.date.At+overdue || !t.mayBeStored(e)) && t.words.Echoed(e.bid) && !yield(e.bid, e.date) {
+		if e.isStored() {
+			continue
+		}
+		awaited := e.date.To &^ e.held &^ t.Silent()
+		for region := range awaited.All {
+			way := h.Peers.OneWay(h.Roster.RegionOf(e.date.Entry), region) + h.Peers.OneWay(region, h.Self.Region)
+			if t.now() > min(e.copiedAt+message.MilliOf(way), e.date.At)+overdue {
+				awaited = awaited.Without(region)
+			}
+		}
+		if !t.makeMost(e.held|awaited) && t.words.Echoed(e.bid) && !yield(Stranded{e.bid.StepID(), e.date, awaited}) {
 			return
 		}
 	}

@@ -60,6 +60,8 @@ type Table struct {
 // known is a valid bid, which may lack its header until it is stored.
 type known struct {
 	bid *auction.Bid
+	// told is set once its Valid or a copy has come. A voter that hears of it only by a receipt is seldom alone, and others have spoken past it.
+	told bool
 	// held are the regions whose receipts have come, and step is set once it has been merged.
 	held roster.Regions
 	step register.Step

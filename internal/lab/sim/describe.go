@@ -70,7 +70,9 @@ func (w *world) describe(m message.Message) string {
 	case *message.Stored:
 		return fmt.Sprintf("Stored bid %d, visible at %v", numberOf(m.Bid.ID), m.VisibleAt)
 	case *message.Valid:
-		return fmt.Sprintf("Valid bid %d with %d receipts", numberOf(m.Bid.ID), len(m.Receipts))
+		return fmt.Sprintf("Valid bid %d, dated %v, with %d receipts", numberOf(m.Bid.ID), m.Date.At.Time(), len(m.Receipts))
+	case *message.Said:
+		return fmt.Sprintf("Said %s", describeWords(&m.Words))
 	case *message.Copy:
 		return fmt.Sprintf("Copy for %v, staged: %t", w.named(m.Holders.Relays()), m.Staged)
 	case *message.Persisted:
@@ -91,4 +93,20 @@ func (w *world) describe(m message.Message) string {
 		return fmt.Sprintf("Published block %d: verdict %d", numberOf(m.Root), m.Verdict)
 	}
 	return reflect.TypeOf(bare(m)).Elem().Name()
+}
+
+// describeWords gives the first voter's reach and doubts, and every echo.
+func describeWords(m *message.Words) (text string) {
+	for _, span := range m.Spans[:min(len(m.Spans), 1)] {
+		text = fmt.Sprintf("until %v", (m.At + span.Until).Time())
+		for _, doubt := range span.Doubts {
+			text += fmt.Sprintf(", doubting %b from %v", doubt.Of, (m.At + doubt.From).Time())
+		}
+	}
+	for _, a := range m.Auctions {
+		for _, e := range a.Echoes {
+			text += fmt.Sprintf("; %b echo %x from %v", e.Voters, a.Bids[e.Bid][:4], (m.At + e.From).Time())
+		}
+	}
+	return text
 }
