@@ -68,8 +68,6 @@ func (r *relay) Bar(auction.Key) *auction.Rank           { return &r.bar }
 func (*relay) Choose(auction.Slot) placement.Placement   { return placement.At(0) }
 func (*relay) Striped(holders placement.Placement) bool  { return holders != nil }
 
-func (r *relay) Withdraw(*auction.Bid) {}
-
 func (r *relay) Stage(upload replication.Upload, _ placement.Placement) {
 	r.staged = append(r.staged, upload.Bid.Rank)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/placement"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 func TestWordsAreNotPushedInTheBurstAfterOneThatFilledTheCores(t *testing.T) {
@@ -25,13 +25,28 @@ func TestWordsAreNotPushedInTheBurstAfterOneThatFilledTheCores(t *testing.T) {
 			}
 		}
 		n.sent = nil
-		n.do(0, func(r *relay) {
-			r.Visibility.Plan(bidOf(5), placement.Placement{{1}, {3}})
-			r.Visibility.Vouch(bidOf(5))
-		})
+		n.do(0, func(r *relay) { r.Hurry(n.now) })
 		n.run(300 * ms)
 		return count(n.sent, isA[*message.Said])
 	}
 	assert.Positive(t, pushes(0))
 	assert.Zero(t, pushes(10*ms))
+}
+
+func TestWordsArePushedOnlyWhileProposersMayAsk(t *testing.T) {
+	n := newNetwork()
+	pushes := func(span time.Duration) int {
+		n.sent = nil
+		n.run(span)
+		return count(n.sent, isA[*message.Said])
+	}
+	bid := bidOf(5)
+	start := n.relays[0].host.SlotStart(bid.Key.Slot)
+	for id := range n.relays {
+		n.do(roster.RelayID(id), func(r *relay) { r.window.Learn(bid) }) //nolint:gosec // there are few
+	}
+	assert.Zero(t, pushes(start-1300*ms-n.now))
+	assert.Positive(t, pushes(200*ms))
+	n.run(3200 * ms)
+	assert.Zero(t, pushes(time.Second))
 }

@@ -15,8 +15,7 @@ func BenchmarkReplyInABurst(b *testing.B) {
 	reply := &Under{Inner: &State{
 		Freshness: make([]freshness.Report, 5), Presence: make([]Presence, 5), Paths: make([]Path, 5), TipAges: make([]byte, 35),
 		Progress: Progress{
-			Words:    Words{Spans: slices.Repeat([]Span{{Since: -300, Until: 20}}, 35), Auctions: []Echoes{echoes}},
-			Attempts: slices.Repeat([]Attempt{{Receipts: slices.Repeat([]Bound{{Issuer: 3, At: 1 << 30}}, 4)}}, 8),
+			Words: Words{Spans: slices.Repeat([]Span{{Since: -300, Until: 20}}, 35), Auctions: []Echoes{echoes}},
 		},
 	}}
 	b.ReportAllocs()

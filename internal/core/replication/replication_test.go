@@ -52,6 +52,8 @@ func newRelay(id roster.RelayID) *relay {
 
 func (*relay) WhyNotAcknowledge(auction.Key) *auction.Refusal { return nil }
 
+func (*relay) Asked() bool { return true }
+
 func (*relay) Vote(auction.Key) bool { return true }
 
 func (r *relay) Merge(bid *auction.Bid, visibleAt time.Duration) {
@@ -101,10 +103,10 @@ func effectsOf[E any](effects []host.Effect) (found []E) {
 	return found
 }
 
-func receipt(region roster.Region, everywhere time.Duration, staged bool) *message.Receipt {
+func receipt(region roster.Region, staged bool) *message.Receipt {
 	return &message.Receipt{
 		Write:   message.Write{Slot: bid.Key.Slot, ID: bid.ID, Staged: staged},
-		Receipt: register.Receipt{Region: region, Everywhere: everywhere},
+		Receipt: register.Receipt{Region: region},
 	}
 }
 
@@ -154,23 +156,43 @@ func TestARegionThatHasGoneQuietIsRaced(t *testing.T) {
 	r.step(time.Second, func() { assert.Equal(t, []roster.Region{0, 1, 2, 3}, regionsOf(r.Choose(3))) })
 }
 
-func TestABidBecomesVisibleAtOneTimeInWhateverOrderItsFactsCome(t *testing.T) {
-	for _, validEverywhere := range []time.Duration{50 * ms, 400 * ms} {
-		facts := []message.Message{
-			&message.Valid{Bid: *bid, Attempt: message.Attempt{Valid: message.Bound{At: message.MilliOf(validEverywhere), Final: true}}},
-			receipt(0, 100*ms, false), receipt(1, 300*ms, false), receipt(2, 200*ms, false),
+func TestABidBecomesVisibleAtItsDateInWhateverOrderItsFactsComeAndFromWhicheverEntry(t *testing.T) {
+	valid := &message.Valid{Bid: *bid, Date: message.Date{At: 1100, To: 0b111}}
+	facts := []message.Message{valid, receipt(0, false), receipt(3, false), receipt(2, false)}
+	facts[2].(*message.Receipt).Write.Entry = 9
+	for first := range facts {
+		r := newRelay(4)
+		var effects []host.Effect
+		for _, fact := range slices.Concat(facts[first:], facts[:first]) {
+			require.Empty(t, r.visibleAt, "it needs them all")
+			effects = r.hear(time.Second, 0, fact)
 		}
-		for first := range facts {
-			r := newRelay(4)
-			var effects []host.Effect
-			for _, fact := range slices.Concat(facts[first:], facts[:first]) {
-				require.Empty(t, r.visibleAt, "it needs them all")
-				effects = r.hear(time.Second, 0, fact)
-			}
-			assert.Equal(t, []time.Duration{max(300*ms, validEverywhere)}, r.visibleAt)
-			assert.Len(t, effectsOf[*message.Vote](effects), 1)
-		}
+		assert.Equal(t, []time.Duration{1100 * ms}, r.visibleAt)
+		assert.Len(t, effectsOf[*message.Vote](effects), 1)
 	}
+}
+
+func TestADatesSlackFollowsHowLongCopiesTake(t *testing.T) {
+	r, now := newRelay(0), time.Second
+	launch := func(took time.Duration) (slack time.Duration) {
+		next := *bid
+		next.ID[1], now = byte(now/time.Second), now+time.Second
+		valid := effectsOf[*message.Valid](r.step(now, func() { r.Start(9, Upload{Bid: &next}, r.Choose(3)) }))[0]
+		for _, region := range []roster.Region{1, 2} {
+			m := receipt(region, false)
+			m.Write.ID = next.ID
+			r.hear(now+r.Peers.RoundTrip(region)+took, 3, m)
+		}
+		return valid.Date.At.Time() - now - r.Peers.Floor(1, 0b111, now) - ms
+	}
+	first := launch(100 * ms)
+	launch(100 * ms)
+	assert.Equal(t, 100*ms, launch(time.Second/2))
+	assert.Equal(t, 100*ms, launch(time.Second/2), "one stall changes nothing")
+	launch(time.Second / 2)
+	assert.Equal(t, maxSlack, launch(0))
+	now += r.SlotDuration
+	assert.Equal(t, first, launch(0))
 }
 
 func TestStagedCopiesAndVotesAreNotEnoughToAcknowledge(t *testing.T) {
@@ -178,14 +200,14 @@ func TestStagedCopiesAndVotesAreNotEnoughToAcknowledge(t *testing.T) {
 	valid := effectsOf[*message.Valid](r.step(time.Second, func() { r.Start(9, upload, r.Choose(3)) }))[0]
 	var effects []host.Effect
 	for _, voter := range members.AllVoters() {
-		effects = append(effects, r.hear(time.Second, voter, receipt(members.RegionOf(voter), 0, true))...)
+		effects = append(effects, r.hear(time.Second, voter, receipt(members.RegionOf(voter), true))...)
 		effects = append(effects, r.hear(time.Second, voter, &message.Vote{Asked: valid.Asked, ID: bid.ID})...)
 	}
-	effects = append(effects, r.hear(time.Second, 0, receipt(0, 0, false))...)
-	effects = append(effects, r.hear(time.Second, 3, receipt(1, 0, false))...)
+	effects = append(effects, r.hear(time.Second, 0, receipt(0, false))...)
+	effects = append(effects, r.hear(time.Second, 3, receipt(1, false))...)
 	require.Empty(t, effectsOf[host.Answer](effects))
 	require.Empty(t, r.visibleAt, "nor to serve")
-	assert.Equal(t, []host.Answer{{Request: 9, Bid: bid}}, effectsOf[host.Answer](r.hear(time.Second, 6, receipt(2, 0, false))))
+	assert.Equal(t, []host.Answer{{Request: 9, Bid: bid}}, effectsOf[host.Answer](r.hear(time.Second, 6, receipt(2, false))))
 }
 
 func TestOnlyRelaysThatHaveNoPartInATransferTakeItAsDone(t *testing.T) {
@@ -200,7 +222,7 @@ func TestOnlyRelaysThatHaveNoPartInATransferTakeItAsDone(t *testing.T) {
 func TestARetryGoesToEveryRegionWithNoReceipt(t *testing.T) {
 	r := newRelay(0)
 	r.step(time.Second, func() { r.Start(9, upload, r.Choose(3)) })
-	r.hear(time.Second, 0, receipt(0, 0, false))
+	r.hear(time.Second, 0, receipt(0, false))
 	require.Empty(t, r.step(time.Second+40*ms+retrySlack, r.Tick))
 	var regions []roster.Region
 	for _, send := range effectsOf[host.SendPayload](r.step(time.Second+41*ms+retrySlack, r.Tick)) {
@@ -224,20 +246,6 @@ func TestACoordinatorCountsEachVoterOnceAndRacesOneThatIsLate(t *testing.T) {
 	assert.Equal(t, []roster.RelayID{3, 5}, receipts[0].Receipt.Holders)
 }
 
-func TestACoordinatorThatMostRegionsCannotHearIssuesNoReceipt(t *testing.T) {
-	r, write := newRelay(0), message.Write{Slot: bid.Key.Slot, ID: bid.ID}
-	r.hear(time.Second, 1, &message.Persisted{Write: write, Synced: true})
-	cutOff := r.step(2*time.Second, func() {
-		for _, far := range []roster.RelayID{6, 9, 12} {
-			r.Peers.Pulled(far, false, time.Second)
-			r.Peers.Pulled(far, false, 2*time.Second)
-		}
-		r.Receive(host.Direct(2), &message.Persisted{Write: write, Synced: true})
-	})
-	assert.Empty(t, effectsOf[*message.Receipt](cutOff))
-	assert.NotEmpty(t, effectsOf[*message.Receipt](r.step(2100*ms, r.Tick)), "its links have answered")
-}
-
 func TestAHolderMayReportBeforeItsCoordinatorHasTheCopy(t *testing.T) {
 	r := newRelay(3)
 	r.hear(time.Second, 4, &message.Persisted{Write: message.Write{Slot: bid.Key.Slot, ID: bid.ID}, Synced: true})
@@ -245,25 +253,16 @@ func TestAHolderMayReportBeforeItsCoordinatorHasTheCopy(t *testing.T) {
 	assert.Len(t, effectsOf[*message.Receipt](r.step(time.Second, func() { r.Persisted(job, true) })), 1)
 }
 
-func TestAReceiptThatNamesNoBidIsMatchedToOne(t *testing.T) {
-	for _, newest := range []auction.Slot{bid.Key.Slot, bid.Key.Slot + 5} {
-		r, name := newRelay(1), message.NameAttempt(bid.ID, 0)
-		r.window.Learn(bid)
-		r.window.Ensure(auction.Key{Slot: newest})
-		r.hear(0, 3, &message.Receipt{Write: message.Write{Slot: bid.Key.Slot, ID: bid.ID}, Attempt: message.Attempt{Name: name}})
-		require.NotNil(t, r.stamps.Attempt(name).Bid)
-		assert.Equal(t, bid.Key.Slot, r.stamps.Attempt(name).Bid.Key.Slot)
-	}
-}
-
-func TestALateReceiptStillNamesItsBid(t *testing.T) {
-	entry, r := newRelay(0), newRelay(3)
-	var order *message.Copy
-	entry.step(time.Second, func() { order = entry.order(upload, placement.Placement{{3, 4}}, false) })
-	r.step(time.Second, func() { r.OnCopy(order, bid); r.Persisted(Persist{Bid: bid}, true) })
-	r.step(3*time.Second, r.stamps.Tick)
-	effects := r.hear(3*time.Second, 4, &message.Persisted{Write: message.Write{Slot: bid.Key.Slot, ID: bid.ID}, Synced: true})
-	assert.Equal(t, order.Attempt.Bid, effectsOf[*message.Receipt](effects)[0].Attempt.Bid, "or no relay could tell that it is beaten")
+func TestAReceiptTellsOfItsBidsDate(t *testing.T) {
+	r, date := newRelay(3), message.Date{At: 1100, To: 0b111}
+	r.step(time.Second, func() {
+		r.OnCopy(&message.Copy{Holders: placement.Placement{{3, 4}}, Date: &date}, bid)
+		r.Persisted(Persist{Bid: bid}, true)
+	})
+	effects := r.hear(time.Second, 4, &message.Persisted{Write: message.Write{Slot: bid.Key.Slot, ID: bid.ID}, Synced: true})
+	far := newRelay(12)
+	far.hear(time.Second, 3, effectsOf[*message.Receipt](effects)[0])
+	assert.Equal(t, &date, far.stamps.DateOf(bid.ID))
 }
 
 func TestALargeBidIsNotSentAgainWhileFullCoresExplainItsDelay(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/agreement"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // speaks returns how far the voter's word goes.
@@ -46,53 +47,87 @@ func TestAStampFromAWrongClockHidesNoBid(t *testing.T) {
 	assert.Equal(t, spoken, r.at(start + 1).echoes()[1])
 }
 
-func TestAWordStopsShortOnlyOfAStepThatCouldWin(t *testing.T) {
+func TestAWordStopsShortOnlyOfABidThatCouldWin(t *testing.T) {
 	r := newRelay()
-	r.Hear(owing(bidOf(5), start-30))
+	r.valid(bidOf(5), start-30)
 	assert.Equal(t, start-30, r.speaks())
-	assert.True(t, r.HeldBack())
-	r.Hear(owing(bidOf(5), start-25))
-	assert.Equal(t, start-25, r.speaks(), "its issuer has said that it will be later")
-	r.store(bidOf(6), start-25)
+	r.store(bidOf(6), start-30)
 	assert.Greater(t, r.speaks(), start)
-	assert.False(t, r.HeldBack())
+}
+
+func TestABidIsEchoedOnceItHasLeftItsRegion(t *testing.T) {
+	for held, backed := range map[roster.Regions]bool{0b001: true, 0b010: false, 0b100: true} {
+		r, bid := newRelay(), bidOf(5)
+		r.valid(bid, start-30)
+		r.Speak()
+		r.Held(bid.ID, held)
+		assert.Equal(t, backed, r.Freed())
+		assert.Equal(t, backed, r.echoes()[5] == start-30, "held in %b", held)
+	}
+}
+
+func TestABidThatIsKnownOnlyByAReceiptIsWaitedForAndNotEchoed(t *testing.T) {
+	r, bid := newRelay(), bidOf(5)
+	r.window.Ensure(bid.Key)
+	r.Expect(bid, message.Date{At: start - 30, Entry: 3, To: 0b111})
+	r.Held(bid.ID, 0b100)
+	assert.Equal(t, start-30, r.speaks())
+}
+
+func TestTheEchoOfABidThatIsNeverStoredFallsAndItsRegionIsNotTrusted(t *testing.T) {
+	r := newRelay()
+	r.store(bidOf(4), start-100)
+	backed := func(bid *auction.Bid, date message.Milli) {
+		r.valid(bid, date)
+		r.Held(bid.ID, 0b001)
+	}
+	backed(bidOf(5), start)
+	r.at(start + lapse - 1).Speak()
+	r.at(start + lapse).Tick()
+	assert.Equal(t, map[byte]message.Milli{5: start, 4: start + lapse}, r.echoes())
+
+	backed(bidOf(6), start+lapse+10)
+	assert.Equal(t, start+lapse+10, r.at(start+lapse+20).speaks())
+	r.store(bidOf(6), start+lapse+10)
+	backed(bidOf(7), start+lapse+30)
+	assert.Equal(t, start+lapse+30, r.at(start + lapse + 30).echoes()[7], "one has been stored in time since")
 }
 
 func TestALateCopyForAForgottenSlotHoldsNoWordBack(t *testing.T) {
 	r := newRelay()
-	r.Hear(owing(bidOf(5), start-30))
+	r.valid(bidOf(5), start-30)
 	r.window.Ensure(auction.Key{Slot: 3})
 	require.EqualValues(t, 1, r.window.Oldest())
-	assert.True(t, r.HeldBack())
+	assert.Equal(t, start-30, r.speaks())
 	r.window.Ensure(auction.Key{Slot: 4})
-	assert.False(t, r.HeldBack())
+	assert.Greater(t, r.speaks(), start)
 }
 
-func TestASilentIssuerDelaysAWordOnlySoFarAndSoLong(t *testing.T) {
+func TestABidThatNeverComesDelaysAWordOnlySoFarAndSoLong(t *testing.T) {
 	r := newRelay()
-	r.Hear(owing(bidOf(5), start))
+	r.valid(bidOf(5), start)
 	assert.Equal(t, start, r.at(start+lateness).speaks())
-	assert.Equal(t, start+silence-lateness, r.at(start+silence).speaks())
-	assert.Greater(t, r.at(start+silence+1).speaks(), start+silence)
+	assert.Equal(t, start+lapse-1-lateness, r.at(start+lapse-1).speaks())
+	assert.Greater(t, r.at(start+lapse).speaks(), start+lapse)
 }
 
-func TestARetryIsWaitedForThoughTheFirstCoordinatorIsDead(t *testing.T) {
-	r, retried := newRelay(), owing(bidOf(5), start-2*silence)
-	retried.Valid.At, retried.Receipts[0].At = start-2*silence, start-2*silence
-	retried.Receipts = append(retried.Receipts, message.Bound{Issuer: 7, At: start - 10})
-	r.Hear(retried)
+func TestARetryIsWaitedForThoughTheFirstTryHasLapsed(t *testing.T) {
+	r := newRelay()
+	r.valid(bidOf(5), start-2*lapse)
+	r.valid(bidOf(5), start-10)
 	assert.Equal(t, start-10, r.speaks())
 }
 
-func TestAFarVoterSpeaksNoFurtherAheadThanBidsGiveNotice(t *testing.T) {
-	assert.Equal(t, start+wordLead, newRelayAfar(160*time.Millisecond).speaks())
+func TestAWordLeadsByItsWayAndLastsUntilTheNext(t *testing.T) {
+	assert.Equal(t, start+80+message.MilliOf(wordPad)+1, newRelayAfar(160*time.Millisecond).speaks())
+	assert.LessOrEqual(t, newRelayAfar(time.Hour).speaks(), start+maxLead)
 }
 
 func TestAVoterSaysNothingJustAfterAPause(t *testing.T) {
 	r := newRelay()
 	spoken := r.speaks()
-	assert.Equal(t, spoken, r.pausedUntil(start+lifetime).speaks(), "a receipt may be in its socket")
-	assert.Greater(t, r.at(start+lifetime+100).speaks(), start+lifetime)
+	assert.Equal(t, spoken, r.pausedUntil(start+400).speaks(), "a Valid may be in its socket")
+	assert.Greater(t, r.at(start+400+100).speaks(), start+400)
 }
 
 func TestARestartedVoterSpeaksForNoMomentThatItsLastRunDid(t *testing.T) {

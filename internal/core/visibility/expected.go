@@ -81,7 +81,9 @@ func (t *Table) isBacked(e expected) bool {
 	return e.told && (e.held.Has(h.Self.Region) || e.held.Without(entry) != 0) && !t.unreliable.Has(entry) && t.makeMost(e.held|e.date.To&^t.Silent())
 }
 
-func (t *Table) makeMost(regions roster.Regions) bool { return regions.Len() >= t.host.Roster.Majority() }
+func (t *Table) makeMost(regions roster.Regions) bool {
+	return regions.Len() >= t.host.Roster.Majority()
+}
 
 // DateOf returns a bid's first date that holds, or nil.
 func (t *Table) DateOf(id auction.Hash) (first *message.Date) {

@@ -1,7 +1,7 @@
 package visibility
 
 import (
-	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +11,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
@@ -58,143 +57,57 @@ func (r relay) begin(now message.Milli) relay {
 
 func (r relay) store(bid *auction.Bid, visibleAt message.Milli) {
 	a, _ := r.window.Learn(bid)
-	a.Register.Merge(register.Step{Bid: bid, VisibleAt: visibleAt.Time(), Deadline: host.Forever})
+	step := register.Step{Bid: bid, VisibleAt: visibleAt.Time(), Deadline: host.Forever}
+	r.Stored(step)
+	a.Register.Merge(step)
 }
 
-// told runs the timer, and returns the last bound that it made this relay send.
-func (r relay) told() (bound message.Bound, regions int) {
-	r.Tick()
-	for _, effect := range r.host.Finish(nil) {
-		if send, ok := effect.(host.Send); ok {
-			bound, regions = send.Message.(*message.Overdue).Attempts[0].Valid, regions+1
-		}
-	}
-	return bound, regions
+// valid takes the Valid of a bid that has entered region 1, and gone to all three.
+func (r relay) valid(bid *auction.Bid, date message.Milli) {
+	r.window.Learn(bid)
+	r.Expect(bid, message.Date{At: date, Entry: 3, To: 0b111})
 }
 
 func bidOf(wei uint64) *auction.Bid {
 	return &auction.Bid{ID: auction.Hash{byte(wei)}, Key: auction.Key{Slot: 1}, Rank: auction.Rank{Value: auction.Wei(wei)}}
 }
 
-// owing is voter 3's attempt, which lacks only voter 6's receipt.
-func owing(bid *auction.Bid, bound message.Milli) *message.Attempt {
-	return &message.Attempt{
-		Name: message.NameAttempt(bid.ID, 3), Bid: &message.Contender{Key: bid.Key, ID: bid.ID, Rank: bid.Rank},
-		Valid:    message.Bound{Issuer: 3, At: start - 100, Final: true},
-		Receipts: []message.Bound{{Issuer: 4, At: start - 100, Final: true}, {Issuer: 6, At: bound}},
-	}
+func TestADateLeavesTimeForItsNewsToOutrunEveryWord(t *testing.T) {
+	r := newRelayAfar(100 * time.Millisecond)
+	assert.Greater(t, r.Date(0b111, 0).At, r.speaks()+50)
+	assert.Equal(t, start+301, r.Date(0b111, 300*time.Millisecond).At)
+	assert.Equal(t, start+maxDate, r.Date(0b111, time.Hour).At)
 }
 
-func TestAFarCoordinatorIsNotExpectedBeforeItCanHaveSpoken(t *testing.T) {
-	r := newRelayAfar(180 * time.Millisecond)
-	r.host.Peers.Heard(6, &message.State{Asked: message.Stamp{At: r.host.Now - r.roundTrip}, Reach: r.roundTrip / 2}, r.host.Now)
-	assert.Equal(t, start+180, r.Plan(bidOf(5), placement.At(6)).Receipts[0].At)
+func TestABidIsVisibleFromItsFirstDateThatHolds(t *testing.T) {
+	r, bid := newRelayAfar(100*time.Millisecond), bidOf(5)
+	r.valid(bid, start+200)
+	r.valid(bid, start+100)
+	assert.Equal(t, (start + 100).Time(), r.at(start+100+lapse-1).VisibleFrom(bid.ID))
+	assert.Equal(t, (start + 200).Time(), r.at(start+100+lapse).VisibleFrom(bid.ID))
+	assert.GreaterOrEqual(t, r.at(start+200+lapse).VisibleFrom(bid.ID), (r.speaks() - 1).Time(), "voters have spoken past it")
 }
 
-func TestNoStampIsEarlierThanAMarkThatWasGiven(t *testing.T) {
+func TestADateFromAWrongClockHidesNoBid(t *testing.T) {
 	r := newRelay()
-	mark := r.Mark()
-	stamp, _ := r.at(start-40).Issue(message.AttemptName{Bid: [16]byte{1}}, never)
-	assert.Equal(t, mark.Time(), stamp, "though its clock has been put back")
-	stamp, _ = r.Issue(message.AttemptName{Bid: [16]byte{2}}, mark+7)
-	assert.Equal(t, (mark + 7).Time(), stamp, "nor than a holder's")
-	stamp, _ = r.at(start+50).Issue(message.AttemptName{Bid: [16]byte{2}}, never)
-	assert.Equal(t, (mark + 7).Time(), stamp, "and a receipt that is issued again keeps its stamp")
+	r.valid(bidOf(5), start+maxDate)
+	r.valid(bidOf(6), start+10_000)
+	assert.Equal(t, (start + maxLead).Time(), r.VisibleFrom(bidOf(5).ID))
+	assert.Equal(t, start.Time(), r.VisibleFrom(bidOf(6).ID))
 }
 
-func TestAnIssuerThatIsLateSaysSoAndOneThatHasStalledAllowsTimeForTheNews(t *testing.T) {
-	for roundTrip, beat := range map[time.Duration]message.Milli{0: 4, 10 * time.Millisecond: 9, 40 * time.Millisecond: 20} {
-		r, bid := newRelayAfar(roundTrip), bidOf(5)
-		planned := r.Plan(bid, placement.Placement{{1, 2}, {3, 4}}).Valid.At
-		_, regions := r.at(start + beat - 1).told()
-		assert.Zero(t, regions)
-		bound, regions := r.at(start + beat).told()
-		assert.Equal(t, 3, regions)
-		assert.Equal(t, planned+beat, bound.At)
-		assert.Equal(t, r.at(start+beat+grace).Mark()+grace/2, r.Vouch(bid).Valid.At)
-	}
-}
-
-func TestAWithdrawnBidHoldsNobodyUpAndMayBeTriedAgain(t *testing.T) {
-	entry, reader, bid := newRelay(), newRelay(), bidOf(5)
-	hear := func(news message.Attempt) { reader.Hear(&news) }
-	first := entry.Plan(bid, placement.Placement{{1, 2}, {3, 4}})
-	entry.Withdraw(bid.ID)
-	hear(entry.Attempt(first.Name))
-	hear(first)
-	assert.Greater(t, reader.at(start+10).speaks(), start+10)
-	_, regions := entry.at(start + longestBeat).told()
-	assert.Zero(t, regions)
-
-	again := entry.Vouch(bid)
-	assert.Equal(t, entry.Mark()+grace/2, again.Valid.At)
-	hear(again)
-	assert.Equal(t, again.Valid.At, reader.at(start+100).speaks())
-}
-
-func TestNewsOfAnAttemptMergesInAnyOrder(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	for range 500 {
-		news := make([]*message.Attempt, 5)
-		for i := range news {
-			news[i] = owing(bidOf(5), start+message.Milli(random.IntN(3)))
-			state := random.IntN(4)
-			news[i].Receipts[1].Final, news[i].Receipts[1].Withdrawn = state == 0, state == 1
-		}
-		merged := func() message.Attempt {
-			r := newRelay()
-			for _, i := range random.Perm(len(news)) {
-				r.Hear(news[i])
-			}
-			return r.Attempt(news[0].Name)
-		}
-		require.Equal(t, merged(), merged())
-	}
-}
-
-func TestARelayThatWakesStampsForTheRegionsThatItHasYetToHear(t *testing.T) {
-	r := newRelayAfar(200 * time.Millisecond)
-	lead, woke := r.Mark()-start, start+2000
-	r.host.WakeAt(r.host.Now)
-	r.host.Begin(woke.Time(), woke.Time(), woke.Time())
-	assert.Equal(t, woke+lead, r.Vouch(bidOf(1)).Valid.At)
-}
-
-func TestARestartedVoterKeepsTheMarkOfItsLastRun(t *testing.T) {
-	mark := newRelayAfar(280 * time.Millisecond).Mark()
+func TestABidIsStrandedOnceItIsEchoedAndItsReceiptsAreOverdue(t *testing.T) {
 	r := newRelay()
-	r.startedAt = r.host.Now
-	stamp, _ := r.at(start+10).Issue(message.AttemptName{Bid: [16]byte{1}}, never)
-	assert.GreaterOrEqual(t, stamp, mark.Time())
-}
-
-func TestGossipSaysWhichBidALateStampIsFor(t *testing.T) {
-	teller, hearer, bid := newRelay(), newRelay(), bidOf(5)
-	late := owing(bid, start-50)
-	late.Valid.At, late.Receipts[1].Final = start-5000, true
-	teller.Hear(late)
-	hearer.store(bidOf(6), start-4000)
-	hearer.Hear(&teller.Describe(true).Attempts[0])
-	assert.Greater(t, hearer.speaks(), start, "the bid is long beaten")
-}
-
-func TestFinalStampsMakeAStep(t *testing.T) {
-	r, bid := newRelay(), bidOf(5)
-	news := owing(bid, start)
-	r.Hear(news)
-	_, found := r.Stamped(news.Name)
-	assert.False(t, found, "a bound is no receipt")
-
-	news.Receipts[1].Final = true
-	r.Hear(news)
-	step, _ := r.Stamped(news.Name)
-	assert.Equal(t, register.StepName{ID: bid.ID, VisibleAt: start.Time()}, step)
-}
-
-// The run before may have had the receipts, so that this word alone makes the bid visible.
-func TestABidThatMayHaveBeenTriedBeforeIsGivenTimeToBeHeardOf(t *testing.T) {
-	r, onSaleAtStart, later := newRelay(), bidOf(1), bidOf(2)
-	onSaleAtStart.Key.Slot, later.Key.Slot = 0, 3
-	assert.Equal(t, r.Mark()+grace/2, r.Vouch(onSaleAtStart).Valid.At)
-	assert.Equal(t, r.Mark(), r.Vouch(later).Valid.At)
+	r.Speak()
+	r.valid(bidOf(5), start+10)
+	r.valid(bidOf(6), start+10)
+	r.Held(bidOf(5).ID, 0b001)
+	r.Held(bidOf(6).ID, 0b010)
+	r.at(start + 10 + overdue).Speak()
+	assert.Empty(t, slices.Collect(r.Stranded))
+	r.at(start + 11 + lateness).Speak()
+	stranded := slices.Collect(r.Stranded)
+	require.Len(t, stranded, 1, "the other was never echoed")
+	assert.Equal(t, bidOf(5).ID, stranded[0].ID)
+	assert.Equal(t, []message.BidName{message.NameBid(bidOf(5).ID)}, r.Lacks(8))
 }

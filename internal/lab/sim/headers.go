@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
 
@@ -71,4 +74,24 @@ func (w *world) agreementExcuse(key auction.Key, asOf time.Duration) string {
 		return "network time may have been wrong"
 	}
 	return ""
+}
+
+// word is how far a voter has spoken, and in which of its runs.
+type word struct {
+	by    *process
+	until message.Milli
+}
+
+// checkWord sees that a voter speaks for no moment that its last run did. Two relays could otherwise prove two winners.
+func (p *process) checkWord(m *message.Words) {
+	w := p.world
+	seat := slices.Index(w.roster.AllVoters(), p.ID)
+	if w.rosters.changing || seat < 0 || m.Voters>>seat&1 == 0 || !w.chaos.skewed.absentSince(w.now-2*clockMemory) {
+		return
+	}
+	own := m.Spans[bits.OnesCount64(m.Voters&(1<<seat-1))]
+	if last := p.relay.word; last.by != nil && last.by != p && m.At+own.Since < last.until {
+		w.violate(Agreed, "%v speaks from %v, and its last run spoke until %v", p, (m.At + own.Since).Time(), last.until.Time())
+	}
+	p.relay.word = word{p, m.At + own.Until}
 }

@@ -23,11 +23,11 @@ var replicationMutants = []mutant{
 	{"a Gloas block names its unmarked copy", Recorded, "delivery/record.go", "return d.hasEnvelope(bid.Key.Slot) || ", "return "},
 	{
 		"a bid is served only once most regions hold it", Durable, "replication/voter.go",
-		"f.receipts.Stored(r.Roster.Majority())", "f.receipts.Stored(1)",
+		"len(f.receipts) >= r.Roster.Majority()", "len(f.receipts) >= 1",
 	},
 	{
 		"a staged bid is not yet valid", Truthful, "replication/entry.go",
-		"r.copyTo(upload, holders, true)", "r.copyTo(upload, holders, false)\nr.learn(upload.Bid, r.stamps.Vouch(upload.Bid).Valid)",
+		"r.copyTo(upload, holders, nil)", "r.launch(upload, holders)",
 	},
 	{
 		"a vote waits for the voter's own node", Attributes, "node/replication.go",

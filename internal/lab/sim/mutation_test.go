@@ -28,6 +28,14 @@ var stories = map[string]string{
 	"a proposer waits for the second opinion":               "TestNoBlockIsSignedForOnOneSimulatorsWord",
 	"the second opinion starts with the first":              "TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting",
 	"voters seek their leader's opinions":                   "TestStakeIsSoldThoughTheSecondOpinionFails",
+
+	"an echoed winner is served only once it is stored":             "TestNoDateIsRefusedWhateverStrikesABidOnItsWay",
+	"the runner-up never stands in for a winner that is not stored": "TestNoDateIsRefusedWhateverStrikesABidOnItsWay",
+	"a bid is echoed only once it has left its region":              "TestABidThatNeverLeavesItsRelayCostsNoDate",
+	"holders finish a bid that has been echoed":                     "TestNoDateIsRefusedWhateverStrikesABidOnItsWay",
+	"the echo of a bid that is never stored falls":                  "TestTheEchoOfABidThatCannotBeStoredFalls",
+	"a voter that starts is silent for longer than any lead":        "TestAVoterThatRestartsAtOnceSpeaksForNoMomentTwice",
+
 	"a root is a parent of its own only on a quorum's word": "TestALateBlocksParentIsNotSoldOnOneNodesWrongAttributes",
 	"a refusal with no room for a ceiling is not final":     "TestARefusedLoweringEndsABidOnAParentThatOnlyItsOwnRelayKnows",
 	"a reply has the steps beneath a pledge":                "TestAStreamDropsAReplacedBidThoughAPledgeHidesItsReplacement",

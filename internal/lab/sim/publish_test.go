@@ -119,7 +119,7 @@ func TestABlockWhosePublisherDiesIsDeliveredOnceOtherNodesHaveImportedIt(t *test
 
 // Peers that had rejected a block were once never asked again.
 func TestPeersThatWereImportingABlockAreAskedAgain(t *testing.T) {
-	tell(t, func(s story) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
 		signed := s.blockToSend()
 		signed.importTime = peersVouchBy
 		s.rejectAt(only(s.follower(euWest)))

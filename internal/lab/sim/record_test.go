@@ -269,6 +269,10 @@ func (s story) enterAtOnce(overpays bool) (first *bid) {
 	s.runFor(40 * ms)
 	s.offer(second, s.follower(tokyo))
 	s.runWhile(func() bool { return !first.acked() })
+	for s.ledger.find(s.header(s.voters(euWest)[0], key).Bid) != first {
+		require.False(s.t, second.acked())
+		s.runFor(ms)
+	}
 	date := s.voters(euWest)[0].clocks().Wall
 	require.Same(s.t, first, s.ledger.find(s.askToSign(s.voters(euWest)[0], headers.Query{Key: key, Moment: &date}).Bid))
 	s.runFor(2 * staleLimit)

@@ -42,7 +42,7 @@ func (s story) awaitRejection(d *attempt) {
 
 // Each request once cost six publications.
 func TestRequestsForARejectedBlockShareItsPublications(t *testing.T) {
-	tell(t, func(s story) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
 		const tries = 3
 		signed := s.blockToSend()
 		signed.invalid = true

@@ -35,6 +35,7 @@ const (
 // relay is a machine. It outlives the processes that run on it.
 type relay struct {
 	roster.Member
+	word  word
 	world *world
 	// process is the latest, which may have been killed.
 	process     *process

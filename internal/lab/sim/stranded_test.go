@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+var strikes = flag.Int("strikes", 5, "runs for each case of TestNoDateIsRefusedWhateverStrikesABidOnItsWay")
+
+// nearSlot returns a settled network just before its slot, with one bid saved.
+func nearSlot(t *testing.T, seed uint64, linkPercent int) (story, auction.Key) {
+	t.Helper()
+	sh := storyShape()
+	sh.slotDuration, sh.linkPercent = 3*time.Second, linkPercent
+	s := story{newWorld(sh, newDice(seed), Trace{}), t}
+	s.startAll()
+	s.runUntil(s.slotStart(1) - 1200*ms)
+	key := s.open(1)
+	s.runFor(staleLimit)
+	s.save(key, 1, usEast)
+	s.runUntil(s.slotStart(1) - 100*ms)
+	return s, key
+}
+
+func (s story) askFor(span time.Duration, key auction.Key, struck *group, got *tally) {
+	for at := time.Duration(0); at < span; at += 10 * ms {
+		s.after(at, func() { s.askAll(key, func(r *relay) bool { return (*struck)(r) }, got) })
+	}
+}
+
+func (s story) demandAnswers(got *tally) {
+	if s.t.Log(got); got.split > 0 {
+		s.violate(Agreed, "%v", got)
+	}
+	if got.refused > 0 {
+		s.violate(Available, "%v", got)
+	}
+	require.Empty(s.t, s.violations)
+}
+
+// The bid is large, so it has no spare region, and its Valid outruns it. With -v -strikes 100 this prints the figures in the journal.
+func TestNoDateIsRefusedWhateverStrikesABidOnItsWay(t *testing.T) {
+	t.Parallel()
+	harms := map[string]func(story, group){
+		"is killed": func(s story, g group) { s.killAll(g) },
+		"is frozen": func(s story, g group) {
+			for _, r := range s.list(g) {
+				s.pause(r, time.Second)
+			}
+		},
+		"is cut off": func(s story, g group) { s.partition(g, time.Second) },
+	}
+	victims := map[string]func(s story, entry *relay) group{
+		"the entry relay": func(_ story, entry *relay) group { return only(entry) },
+		"its region":      func(_ story, entry *relay) group { return in(entry.Region) },
+		"another region": func(s story, entry *relay) group {
+			return in((entry.Region + roster.Region(1+s.random.IntN(4))) % 5) //nolint:gosec // one of four
+		},
+	}
+	for how, harm := range harms {
+		for who, choose := range victims {
+			t.Run(who+" "+how, func(t *testing.T) {
+				t.Parallel()
+				var s story
+				got := &tally{}
+				for run := range *strikes {
+					var key auction.Key
+					s, key = nearSlot(t, uint64(run), 100) //nolint:gosec // never negative
+					entry, struck := pick(s.dice, s.relays...), only()
+					b := s.newBid(key, 2, 1)
+					b.fill(1 << 20)
+					s.offer(b, entry)
+					s.after(time.Duration(run)*150*ms/time.Duration(*strikes)+s.upTo(30*ms), func() {
+						struck = choose(s, entry)
+						harm(s, struck)
+					})
+					s.askFor(450*ms, key, &struck, got)
+					s.runFor(1500 * ms)
+					require.Empty(t, s.violations, "run %d", run)
+				}
+				s.demandAnswers(got)
+				assert.LessOrEqual(t, got.slow, len(got.waits)/100)
+			})
+		}
+	}
+}
+
+func TestABidThatNeverLeavesItsRelayCostsNoDate(t *testing.T) {
+	t.Parallel()
+	s, key := nearSlot(t, 0, 100)
+	struck, got := only(), &tally{}
+	s.storm(weather{loss: 1, kinds: []reflect.Type{reflect.TypeFor[*message.Copy]()}}, time.Hour)
+	s.offer(s.newBid(key, 2, 1), s.follower(euWest))
+	s.askFor(600*ms, key, &struck, got)
+	s.runFor(1700 * ms)
+	s.demandAnswers(got)
+}
+
+// Two regions sync it, so it is echoed and wins some dates. Those are refused, and later ones get the bid that is stored.
+func TestTheEchoOfABidThatCannotBeStoredFalls(t *testing.T) {
+	t.Parallel()
+	s, key := nearSlot(t, 0, 100)
+	for _, r := range s.list(in(euWest, euNorth).others) {
+		s.failDisk(r, time.Hour)
+	}
+	s.offer(s.newBid(key, 2, 1), s.follower(euWest))
+	s.runFor(200 * ms)
+	var meanwhile host.Answer
+	s.askHeader(s.voters(euWest)[0], key, new(s.now), func(a host.Answer) { meanwhile = a })
+	s.runFor(100 * ms)
+	struck, got := only(), &tally{}
+	s.askFor(300*ms, key, &struck, got)
+	s.runFor(1400 * ms)
+	s.demandAnswers(got)
+	require.NotNil(t, meanwhile.Refusal, "the runner-up is no answer")
+}
+
+func TestAVoterThatRestartsAtOnceSpeaksForNoMomentTwice(t *testing.T) {
+	t.Parallel()
+	s, key := nearSlot(t, 0, 100)
+	struck, got := only(s.voters(usEast)...), &tally{}
+	for i, r := range s.voters(usEast) {
+		s.after(time.Duration(i)*600*ms, func() { s.stop(r, crash, ms) })
+	}
+	s.askFor(600*ms, key, &struck, got)
+	s.runFor(2 * time.Second)
+	s.demandAnswers(got)
+}
+
+// The longest round trip is 180 ms at 100%, and 250 at 139%.
+func TestDatesAreAnsweredAtOnceOverShortAndLongLinks(t *testing.T) {
+	t.Parallel()
+	for _, percent := range []int{30, 100, 139} {
+		t.Run(fmt.Sprint(percent, "%"), func(t *testing.T) {
+			t.Parallel()
+			s, key := nearSlot(t, 0, percent)
+			struck, got := only(), &tally{}
+			for i := range 20 {
+				s.after(time.Duration(i)*25*ms, func() { s.offer(s.newBid(key, uint64(2+i), 1+i%3), pick(s.dice, s.relays...)) }) //nolint:gosec // never negative
+			}
+			s.askFor(800*ms, key, &struck, got)
+			s.runFor(1900 * ms)
+			s.demandAnswers(got)
+			assert.Less(t, got.waits[len(got.waits)*9/10], 5*ms)
+		})
+	}
+}
