@@ -33,7 +33,7 @@ func (g *Gossip) NewPull(depth register.Depth) *message.Pull {
 	auctions := g.window.Auctions()
 	pull := &message.Pull{
 		Asked: g.host.Stamp(), TipVersions: g.tips.Versions(), Auctions: make([]message.Known, len(auctions)),
-		Depth: depth, Unproved: g.Visibility.Spoken(), Lacks: g.Visibility.Lacks(maxLacks),
+		Depth: depth, Unproved: g.Visibility.Unsettled(), Lacks: g.Visibility.Lacks(maxLacks),
 	}
 	pull.Recovering = g.host.Self.Voter && g.parts.VouchesFrom() > g.window.Oldest()
 	pull.Notices, pull.Lanes = g.host.Notices.Known(g.host.Self.ID), g.knownLanes()

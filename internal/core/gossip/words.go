@@ -26,6 +26,8 @@ const (
 type speaking struct {
 	beating                  bool
 	nextBeat, tellAt, toldAt time.Duration
+	// heardBy is when other regions' words should have begun to come.
+	heardBy time.Duration
 	// gathered counts the words that it has been handed since it last told, when most reached toldUntil.
 	gathered  int
 	toldUntil message.Milli
@@ -81,6 +83,7 @@ func (v *voter) pushWords() {
 		v.Visibility.Beating(host.Forever)
 	case !was:
 		v.Visibility.Beating(h.Now)
+		v.heardBy = h.Now + h.Peers.MajorityRoundTrip(h.Now)
 		fallthrough
 	case h.Due(v.nextBeat) || freed:
 		v.handOver()

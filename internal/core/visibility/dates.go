@@ -68,7 +68,7 @@ func (t *Table) makePlan() plan {
 	leadOf := func(region roster.Region) time.Duration {
 		return min(farthest[region]+pad, (maxLead-1)*time.Millisecond)
 	}
-	p.lead = leadOf(h.Self.Region)
+	p.lead = min(leadOf(h.Self.Region), 2*h.Peers.Reach(h.Now)) // one that hears nobody has no use for a lead
 	for region := range p.live.All {
 		p.longestLead = max(p.longestLead, leadOf(region))
 		p.notice = max(p.notice, h.Peers.OneWay(h.Self.Region, region)+leadOf(region)+min(hop, pad))

@@ -30,8 +30,8 @@ func (t *Table) Proves(moment time.Duration) bool {
 	return true
 }
 
-// Spoken returns the time before which a step is too late for this voter to echo from its date.
-func (t *Table) Spoken() time.Duration { return t.spoken.Time() }
+// Unsettled returns the time from which a step may yet be echoed here, or be asked for.
+func (t *Table) Unsettled() time.Duration { return min(t.spoken, t.now()).Time() }
 
 // Tell returns some voters' words, this one's brought up to date.
 func (t *Table) Tell(voters agreement.Voters) message.Words {
