@@ -67,7 +67,7 @@ func (g *Gossip) pullFor(moment time.Duration, from host.Route) {
 
 // hurry first asks every neighbour to say when it has proof, since news from afar may come to any of them.
 // It also pulls from the nearest regions, if they can answer at once, or if their words are
-// well behind in a calm. Rounds are then so far apart that the next could take longer than a proposer waits.
+// behind in a calm. Rounds are then so far apart that the next could take longer than a proposer waits.
 func (v *voter) hurry(moment time.Duration, first bool) {
 	h := v.host
 	reach := h.Peers.Reach(h.Now)
@@ -80,7 +80,7 @@ func (v *voter) hurry(moment time.Duration, first bool) {
 	if !fromAfar || v.polledSince()+reach < h.Now { // the region's own words may have run out
 		v.pollNeighbours()
 	}
-	behind, nearest := v.calm() && !v.Visibility.Words().Reach(message.MilliOf(h.NetworkTime-shortestRound)), h.Peers.Nearest(h.Now)
+	behind, nearest := v.calm() && !v.Visibility.Words().Reach(message.MilliOf(min(moment, h.NetworkTime))), h.Peers.Nearest(h.Now)
 	for _, region := range nearest[:min(len(nearest), h.Roster.Majority())] {
 		p, roundTrip := &v.partners[region], h.Peers.RoundTrip(region)
 		if region != h.Self.Region && (behind || roundTrip < shortestRound/2) && h.Now-p.hurriedAt > roundTrip {
