@@ -148,6 +148,7 @@ func (r *Relay) counters(counts node.Counts) map[string]uint64 {
 		"offers":                  counts.Offers,
 		"uploads":                 counts.Uploads,
 		"launches":                counts.Replicated,
+		"launch_finishes":         counts.Finishes,
 		"launch_retries":          counts.Retries,
 		"saved":                   counts.Saved,
 		"gossip_packets_sent":     links.ControlPacketsSent,

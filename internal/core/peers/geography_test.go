@@ -12,15 +12,15 @@ import (
 )
 
 func TestAFloorCountsWhicheverMajorityOfReceiptsComesFirst(t *testing.T) {
-	oneWay := [5][5]time.Duration{{0, 33, 35, 55, 75}, {33, 0, 63, 80, 50}, {35, 63, 0, 20, 88}, {55, 80, 20, 0, 90}, {75, 50, 88, 90, 0}}
+	oneWay := [5][5]int{{0, 33, 35, 55, 75}, {33, 0, 63, 80, 50}, {35, 63, 0, 20, 88}, {55, 80, 20, 0, 90}, {75, 50, 88, 90, 0}}
 	members := rostertest.Voters(1, 1, 1, 1, 1)
 	self, _ := members.Member(0)
 	v, now := NewView(members, self), time.Second
 	hear := func(regions ...int) {
 		for _, from := range regions {
-			state := &message.State{Asked: message.Stamp{At: now - 2*oneWay[0][from]*time.Millisecond}, Presence: make([]message.Presence, 5)}
+			state := &message.State{Asked: message.Stamp{At: now - time.Duration(2*oneWay[0][from])*time.Millisecond}, Presence: make([]message.Presence, 5)}
 			for to, way := range oneWay[from] {
-				state.Paths = append(state.Paths, message.Path{RoundTrip: 2 * way * time.Millisecond})
+				state.Paths = append(state.Paths, message.Path{RoundTrip: time.Duration(2*way) * time.Millisecond})
 				if to != from {
 					state.Presence[to].Age = time.Hour
 				}

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/visibility"
 )
 
 // askHeader asks one relay for an auction's winner, as of a moment if one is given, however late it is.
@@ -82,7 +83,7 @@ type word struct {
 	until message.Milli
 }
 
-// checkWord sees that a voter speaks for no moment that its last run did. Two relays could otherwise prove two winners.
+// checkWord sees that a voter speaks for no moment that its last run did, while relays remember that. Two relays could otherwise prove two winners.
 func (p *process) checkWord(m *message.Words) {
 	w := p.world
 	seat := slices.Index(w.roster.AllVoters(), p.ID)
@@ -90,8 +91,8 @@ func (p *process) checkWord(m *message.Words) {
 		return
 	}
 	own := m.Spans[bits.OnesCount64(m.Voters&(1<<seat-1))]
-	if last := p.relay.word; last.by != nil && last.by != p && m.At+own.Since < last.until {
+	if last := p.word; last.by != nil && last.by != p && m.At+own.Since < last.until && visibility.Horizon(w.now) < last.until.Time() {
 		w.violate(Agreed, "%v speaks from %v, and its last run spoke until %v", p, (m.At + own.Since).Time(), last.until.Time())
 	}
-	p.relay.word = word{p, m.At + own.Until}
+	p.word = word{p, m.At + own.Until}
 }

@@ -82,7 +82,7 @@ var gossipMutants = []mutant{
 	},
 	{"an echoed winner is served only once it is stored", Durable, "headers/proof.go", "if bid = v.stored(bid); bid == nil {", "if false {"},
 	{"the runner-up never stands in for a winner that is not stored", Agreed, "headers/proof.go", "return nil, unstored", "return v.lanes.Winner(v.key, v.register, date, v.now), nil"},
-	{"a voter that starts is silent for longer than any lead", Agreed, "visibility/echo.go", "t.startedAt + maxLead*time.Millisecond - h.Now", "t.startedAt - h.Now"},
+	{"a voter that starts is silent for longer than any lead", Agreed, "visibility/echo.go", "h.Now-t.startedAt < hush*time.Millisecond || ", ""},
 	{"a bid is echoed only once it has left its region", Available, "visibility/expected.go", "(e.held.Has(h.Self.Region) || e.held.Without(entry) != 0) && ", ""},
 	{"the echo of a bid that is never stored falls", Available, "visibility/expected.go", "return t.now() < e.date.At+lapse", "return true"},
 	{"holders finish a bid that has been echoed", Available, "replication/replication.go", "r.finishStranded()", ""},

@@ -34,7 +34,7 @@ var stories = map[string]string{
 	"a bid is echoed only once it has left its region":              "TestABidThatNeverLeavesItsRelayCostsNoDate",
 	"holders finish a bid that has been echoed":                     "TestNoDateIsRefusedWhateverStrikesABidOnItsWay",
 	"the echo of a bid that is never stored falls":                  "TestTheEchoOfABidThatCannotBeStoredFalls",
-	"a voter that starts is silent for longer than any lead":        "TestAVoterThatRestartsAtOnceSpeaksForNoMomentTwice",
+	"a voter that starts is silent for longer than any lead":        "TestOneWinnerWhereExchangesSayLittleOfTheTime",
 
 	"a root is a parent of its own only on a quorum's word": "TestALateBlocksParentIsNotSoldOnOneNodesWrongAttributes",
 	"a refusal with no room for a ceiling is not final":     "TestARefusedLoweringEndsABidOnAParentThatOnlyItsOwnRelayKnows",

@@ -126,18 +126,6 @@ func TestTheEchoOfABidThatCannotBeStoredFalls(t *testing.T) {
 	require.NotNil(t, meanwhile.Refusal, "the runner-up is no answer")
 }
 
-func TestAVoterThatRestartsAtOnceSpeaksForNoMomentTwice(t *testing.T) {
-	t.Parallel()
-	s, key := nearSlot(t, 0, 100)
-	struck, got := only(s.voters(usEast)...), &tally{}
-	for i, r := range s.voters(usEast) {
-		s.after(time.Duration(i)*600*ms, func() { s.stop(r, crash, ms) })
-	}
-	s.askFor(600*ms, key, &struck, got)
-	s.runFor(2 * time.Second)
-	s.demandAnswers(got)
-}
-
 // The longest round trip is 180 ms at 100%, and 250 at 139%.
 func TestDatesAreAnsweredAtOnceOverShortAndLongLinks(t *testing.T) {
 	t.Parallel()
