@@ -920,3 +920,11 @@ J1's test is a plain one. Its block now takes stake, is asked for as a proposer 
 ## Empty voters at a founding (X8)
 
 Its test is a plain one. It shares the body of `TestNoNetworkIsFoundedAgainOverAFollowerThatVotedLast`, so it also demands the 503, and the voter's exit once the follower is back. This awaits a second reader.
+
+## Agreeing beside the copy (awaiting a second reader)
+
+- **Deleted with their rules:** the tests of stamps, attempts and `Overdue` in `core/visibility`, `core/register` and `core/replication`, and `TestACoordinatorThatMostRegionsCannotHearIssuesNoReceipt`. Tests of dates and echoes took their places. `TestAFarVoterSpeaksNoFurtherAheadThanBidsGiveNotice` became two tests, of the lead and of the date. The simulator's picky weather hits `Said` where it hit `Overdue`.
+- `TestWordsAreNotPushedInTheBurstAfterOneThatFilledTheCores` starts the pushes with a request, since a bid no longer does. Two mutants of replication follow their lines.
+- `enterAtOnce` took a bid to be visible as it was acknowledged, which nothing promises. It now waits until the bid is served, and fails if its rival is acknowledged first.
+- `TestPeersThatWereImportingABlockAreAskedAgain` and `TestRequestsForARejectedBlockShareItsPublications` ran in slots of 2 s, where no payload may leave after 667 ms. At 264b45bf they failed on 6 and 10 of 40 seeds, and their two seeds passed by luck. They now run in slots of 12 s, with the same seeds and limits.
+- `TestRepairIsZeroOnlyWhenEveryBidIsSafe` failed at 264b45bf on seed 132, and now on seed 1. There a leaver was given up while every bid was safe, and over a minute later most voters were wiped. The test then demanded the copy on that leaver's disk. It now deletes a leaver's disk once every running voter has given it up and a quorum has all its bids. One that is given up too soon keeps its disk, and fails the test as before.

@@ -23,20 +23,20 @@ var (
 
 // Counts are totals since the node started.
 type Counts struct {
-	Offers, Uploads, Replicated, Retries, Saved uint64
+	Offers, Uploads, Replicated, Retries, Saved, Finishes uint64
 }
 
 // Plus adds up the counts of two nodes.
 func (c Counts) Plus(other Counts) Counts {
 	return Counts{
 		Offers: c.Offers + other.Offers, Uploads: c.Uploads + other.Uploads, Replicated: c.Replicated + other.Replicated,
-		Retries: c.Retries + other.Retries, Saved: c.Saved + other.Saved,
+		Retries: c.Retries + other.Retries, Saved: c.Saved + other.Saved, Finishes: c.Finishes + other.Finishes,
 	}
 }
 
 func (n *Node) counts() Counts {
 	admitted, replicated := n.admission.Counts, n.replication.Counts
-	return Counts{Offers: admitted.Offers, Uploads: admitted.Uploads, Replicated: replicated.Started, Retries: replicated.Retries, Saved: replicated.Saved}
+	return Counts{Offers: admitted.Offers, Uploads: admitted.Uploads, Replicated: replicated.Started, Retries: replicated.Retries, Saved: replicated.Saved, Finishes: replicated.Finishes}
 }
 
 // Newest returns the slot of the newest auction heard of.

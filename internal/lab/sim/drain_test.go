@@ -141,11 +141,29 @@ func (n *draining) isClear() bool {
 	})
 }
 
+// deleteLeavers empties the disk of each leaver that every running voter has given up, if a quorum has all its bids. Nobody will ask it again.
+func (n *draining) deleteLeavers() {
+	for _, leaver := range n.list(memberOf(n.file).others) {
+		lists := func(e membership.Epoch) bool {
+			return memberOf(e.File)(leaver) || slices.ContainsFunc(e.Former, func(l membership.Link) bool { return l.Members.Votes(leaver.ID) })
+		}
+		counts := func(r *relay) bool { return r.up() && slices.ContainsFunc(r.process.terms, lists) }
+		short := func(b *bid) bool {
+			return leaver.disk.holds(b) && !n.isQuorum(func(r *relay) bool { return r.disk.holds(b) })
+		}
+		if slices.ContainsFunc(n.bids, leaver.disk.holds) && n.isQuorum((*relay).up) && !slices.ContainsFunc(n.voters(), counts) && !slices.ContainsFunc(n.bids, short) {
+			n.killAll(only(leaver))
+			leaver.disk.rollBack(0)
+		}
+	}
+}
+
 // watch lets slots pass, and holds each REPAIR of 0 against the disks.
 func (n *draining) watch(slots int) {
 	for range slots {
 		n.passSlots(1)
 		n.consentIfAsked()
+		n.deleteLeavers()
 		if !n.isClear() {
 			continue
 		}

@@ -64,6 +64,7 @@ var counterHelp = map[string]string{
 	"offers":                  "Bids that came in at this relay.",
 	"uploads":                 "Bids whose payload this relay asked the builder for.",
 	"launches":                "Valid bids that this relay began to replicate.",
+	"launch_finishes":         "Copies that this relay sent of a bid that may have won a date, as its first holders were late or lost.",
 	"launch_retries":          "Times that this relay chose another holder for a bid, after one was silent.",
 	"saved":                   "Bids that this relay acknowledged as saved.",
 	"gossip_packets_sent":     "Control packets sent to other relays.",
