@@ -29,6 +29,13 @@ var stories = map[string]string{
 	"the second opinion starts with the first":              "TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting",
 	"voters seek their leader's opinions":                   "TestStakeIsSoldThoughTheSecondOpinionFails",
 
+	"stake needs two regions' opinions":            "TestNoBlockIsSignedForOnOneSimulatorsWord",
+	"a refusal is no second opinion":               "TestNoBlockIsSignedForOnOneSimulatorsWord",
+	"a snapshot signs for no stake on one opinion": "TestNoBlockIsSignedForOnOneSimulatorsWord",
+	"a proposer waits for the second opinion":      "TestNoBlockIsSignedForOnOneSimulatorsWord",
+	"the second opinion starts with the first":     "TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting",
+	"voters seek their leader's opinions":          "TestStakeIsSoldThoughTheSecondOpinionFails",
+
 	"an echoed winner is served only once it is stored":             "TestNoDateIsRefusedWhateverStrikesABidOnItsWay",
 	"the runner-up never stands in for a winner that is not stored": "TestNoDateIsRefusedWhateverStrikesABidOnItsWay",
 	"a bid is echoed only once it has left its region":              "TestABidThatNeverLeavesItsRelayCostsNoDate",
