@@ -143,7 +143,7 @@ func (n *draining) isClear() bool {
 
 // deleteLeavers empties the disk of each leaver that every running voter has given up, if a quorum has all its bids. Nobody will ask it again.
 func (n *draining) deleteLeavers() {
-	for _, leaver := range n.list(memberOf(n.file).others) {
+	for _, leaver := range n.list(memberOf(n.latestRoster().File).others) {
 		lists := func(e membership.Epoch) bool {
 			return memberOf(e.File)(leaver) || slices.ContainsFunc(e.Former, func(l membership.Link) bool { return l.Members.Votes(leaver.ID) })
 		}
