@@ -64,16 +64,16 @@ func (r *Replicator) time(f *facts, m *message.Receipt) {
 // usualSlack allows for half of the bytes, since most leave while the bid is uploaded and checked.
 func (r *Replicator) usualSlack(bytes int) time.Duration { return usualSync + r.TransferTime(bytes)/2 }
 
-// slack would have been enough for two in three of this slot's last receipts.
+// slack would have been enough for two in three of this slot's last receipts. Those that it lacks count as usual, so one slow bid changes nothing.
 func (r *Replicator) slack(bytes int) time.Duration {
-	excesses := []time.Duration{0}
-	for _, t := range r.timings {
+	excesses := make([]time.Duration, timings)
+	for i, t := range r.timings {
 		if r.Now-t.at < r.SlotDuration {
-			excesses = append(excesses, t.excess)
+			excesses[i] = t.excess
 		}
 	}
 	slices.Sort(excesses)
-	return min(max(r.usualSlack(bytes)+excesses[(len(excesses)-1)*2/3], 0), maxSlack)
+	return min(max(r.usualSlack(bytes)+excesses[timings*2/3-1], 0), maxSlack)
 }
 
 // date dates a valid bid that has been launched to its holders.

@@ -186,9 +186,10 @@ func TestADatesSlackFollowsHowLongCopiesTake(t *testing.T) {
 		return valid.Date.At.Time() - now - r.Peers.Floor(1, 0b111, now) - ms
 	}
 	first := launch(100 * ms)
+	assert.Equal(t, first, launch(100*ms), "one slow bid changes nothing")
 	launch(100 * ms)
 	assert.Equal(t, 100*ms, launch(time.Second/2))
-	assert.Equal(t, 100*ms, launch(time.Second/2), "one stall changes nothing")
+	assert.Equal(t, 100*ms, launch(time.Second/2))
 	launch(time.Second / 2)
 	assert.Equal(t, maxSlack, launch(0))
 	now += r.SlotDuration

@@ -68,7 +68,7 @@ func TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting(t *testing.T) {
 	tellOfStake(t, func(s story, key auction.Key) {
 		for entry := range s.roster.Regions() {
 			b := s.stake(key, uint64(entry)+1, 0, s.follower(entry))
-			s.runFor(50 * ms)
+			s.runFor(s.simulation) // the second run may be 50 ms the longer, and its news crosses two links
 			for _, r := range s.relays {
 				signed, waited := s.signedAt(r, key)
 				require.Same(t, b, signed)
