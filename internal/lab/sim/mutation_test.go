@@ -20,15 +20,8 @@ import (
 
 // stories names the test that catches a rule's mutant, where random seeds seldom do.
 var stories = map[string]string{
-	"a doubted block needs votes":                           "TestABlockThatMayBreakARuleGetsItsEnvelopeOnlyOnItsVotes",
-	"a doubted block's votes are looked for":                "TestABlockThatMayBreakARuleGetsItsEnvelopeOnlyOnItsVotes",
-	"stake needs two regions' opinions":                     "TestNoBlockIsSignedForOnOneSimulatorsWord",
-	"a refusal is no second opinion":                        "TestNoBlockIsSignedForOnOneSimulatorsWord",
-	"a snapshot signs for no stake on one opinion":          "TestNoBlockIsSignedForOnOneSimulatorsWord",
-	"a proposer waits for the second opinion":               "TestNoBlockIsSignedForOnOneSimulatorsWord",
-	"the second opinion starts with the first":              "TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting",
-	"voters seek their leader's opinions":                   "TestStakeIsSoldThoughTheSecondOpinionFails",
-
+	"a doubted block needs votes":                  "TestABlockThatMayBreakARuleGetsItsEnvelopeOnlyOnItsVotes",
+	"a doubted block's votes are looked for":       "TestABlockThatMayBreakARuleGetsItsEnvelopeOnlyOnItsVotes",
 	"stake needs two regions' opinions":            "TestNoBlockIsSignedForOnOneSimulatorsWord",
 	"a refusal is no second opinion":               "TestNoBlockIsSignedForOnOneSimulatorsWord",
 	"a snapshot signs for no stake on one opinion": "TestNoBlockIsSignedForOnOneSimulatorsWord",
