@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/lab/devnet"
@@ -55,6 +56,11 @@ func TestNewRelaysDeliverAHeaderThatOldOnesServed(t *testing.T) {
 			require.Error(t, err)
 			require.Regexp(t, `would not start: .*max_level: is \d, .*Remove the line`, string(said))
 
+			gateway := &builderMachine{dir: t.TempDir(), program: *earlierRelease}
+			gateway.withKey(t, "authorize", "--firm-bids")
+			gateway.startGateway(t, "--relay", n.Relays()[usEast].URL, "--relay", n.Relays()[tokyo].URL)
+			gateway.awaitStatus(t, " ms ", 2)
+
 			sleepUntil(n.nextAuction().Start)
 			changed := make(chan error, 1)
 			go func() {
@@ -66,6 +72,7 @@ func TestNewRelaysDeliverAHeaderThatOldOnesServed(t *testing.T) {
 			require.NoError(t, <-changed)
 			require.Less(t, n.eth.SlotAt(time.Now()), due, "the old relays were to be gone by then")
 			deliver()
+			n.requireBidsThrough(t, gateway)
 
 			for relay, other := range map[int]string{usEast: "tokyo-1", tokyo: "us-east-1"} {
 				n.awaitStatus(t, relay, func(s status.Status) bool { return hasWireMismatch(s, other) })
@@ -77,6 +84,16 @@ func TestNewRelaysDeliverAHeaderThatOldOnesServed(t *testing.T) {
 			require.NoError(t, start())
 		})
 	}
+}
+
+// requireBidsThrough has a bid saved through a gateway that has had no restart.
+func (n *network) requireBidsThrough(t *testing.T, gateway *builderMachine) {
+	parent := n.nextAuction().Final()
+	bid := n.newBid(parent, 100*gwei)
+	if n.eth.InGloas(parent.Attributes.Slot) {
+		bid.FeeRecipient = ethtest.CoopWallet
+	}
+	asRbuilder(t, gateway.url(), 1, "", bid.Submit(n.body(parent.Attributes.Slot, 0))).require(t, http.StatusOK)
 }
 
 func hasWireMismatch(s status.Status, name string) bool {
