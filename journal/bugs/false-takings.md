@@ -23,3 +23,13 @@ Now a delivered block that has a row counts, whichever builder signed it.
 **Left.** An audit reads no further back than the new builder's deposit, so a change within about three epochs of that can still drop sales from before it. A payload that the old builder misses in its last slot does not stop the new one's stake.
 
 **Tests.** `TestABlockIsASaleOnlyWithTheHashAndValueThatWereSold` and `TestAChangeOfBuilderKeepsTheTakingsOfTheLast`.
+
+## Taking out `devnet_stands_for`
+
+It is still there. Builders in a scripted run sign ahead, on a hash that the script names, so a sold block must have that hash for the next auction and its own for its row. These were judged by reading.
+
+| Way | Why not |
+|---|---|
+| Show the true hash, and have relays ask whether a bid builds on the block before it | Three checks compare a head's hash with its auction's parent, to catch a node that announces a wrong one. They would be weakened for the devnet's sake |
+| Have the chain go on from the sold hash, as `executed` does | The right cure. But builders must then sign after each sale, which changes every staked workload. That chain also has no reorgs, and a load on another machine cannot know its sales |
+| Show such a sale with no value | No scripted run would check the takings |

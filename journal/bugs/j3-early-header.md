@@ -15,3 +15,14 @@ None of these was built.
 | The smaller side passes a signed block to the other's public port | Old relays cannot, and it does nothing for a slow restart |
 
 **Test.** `TestAnEarlyHeaderIsDeliveredAcrossAChangeOver` plays the change-over as a restart and as a cut. It runs no old release.
+
+**Why this release cannot mend it.** A header can be out at [every instant](../one-protocol.md#why-there-is-no-quiet-moment), and nothing that a new program does stops an old relay from serving one.
+A quorum must then be running when its block is due, and no program can bound how long an operator's restart takes. Both of the test's cases are outside P4, which needs a quorum in reach.
+
+| Also judged, on paper | Why not |
+|---|---|
+| Make a gap, by an operator's token that sets the next proposer's terms to accept no bid | It overwrites that proposer's own terms and token, for good |
+| Pass over a slot whose header some relay has served, for up to two epochs | Each relay's command would decide alone, and a header can still be served in the last half second |
+
+**What is checked.** On v0.6.1's program under load, with regions that change over in three slots, `change-over` sold 8 of 8 slots with no violation: twice in Gloas with stake at level 6, and once in Fulu at level 7.
+Every proposer there has registered, so those runs had no gap. They restart each group together, and their proposers do not ask early.

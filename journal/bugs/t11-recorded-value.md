@@ -133,3 +133,9 @@ The simulator demands a value for every block that was bid once.
 Such a recorder sees just what it would of a block that was bid once, so the only cure is the one that was undone.
 
 **Last fix.** That cure is back, for disks that were wiped and not for relays that only restarted: see [sales.md](../sales.md). The test above is now a plain one, and seed 255 passes.
+
+**How much is left for a block that was bid once.** The check of its value was given up for a whole run once a quorum's disks had ever been damaged. It now goes by each block's own auction, and 1,500 seeds pass.
+In those, 177 such rows had a quorum's disks damaged or gone since their auctions opened, and 5 of them never got a value. The other 2,617 all did. In the four seeds that were read (430, 1225, 1308, 1377), disks were wiped or put back within a slot of the sale.
+
+**Why those stay.** Take two runs. In one the block is bid once. In the other it is also bid lower, stored on just that quorum, served and signed. Once those disks are destroyed, and the relay that served it has restarted, the runs are the same, so any value is wrong in one.
+A note of the offer, or the slot's record, is on a quorum too, and goes with it. v0.6.1 states a value in both runs. The only cure is to refuse a block at less than it pays, which builders do on purpose.

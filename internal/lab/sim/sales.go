@@ -143,13 +143,11 @@ func (w *world) releasedBlocks() []*block {
 	return slices.SortedFunc(maps.Values(w.ledger.released), func(a, b *block) int { return a.Root.Compare(b.Root) })
 }
 
-// demandValues ends the excuse of each block that was bid once. Only a quorum of disks that are damaged or gone can hide a second value.
+// demandValues ends the excuse of each block that was bid once. Only a quorum of disks that are gone, or damaged since its auction opened, can hide a second value.
 func (w *world) demandValues(healed group) {
-	if w.underSomeRoster(func(r *relay) bool { return !healed(r) || !r.disk.damaged.absentSince(-time.Hour) }, most) {
-		return
-	}
 	for _, signed := range w.releasedBlocks() {
-		if !signed.hasRow || len(w.ledger.byBlock[signed.BlockHash]) > 1 || !w.survives(signed.bid, healed) {
+		lost := func(r *relay) bool { return !healed(r) || !r.disk.damaged.absentSince(w.slotStart(signed.Slot-1)) }
+		if !signed.hasRow || len(w.ledger.byBlock[signed.BlockHash]) > 1 || !w.survives(signed.bid, healed) || w.underSomeRoster(lost, most) {
 			continue
 		}
 		for giveUpAt := w.now + answerLimit; !signed.bid.valueStated && w.now < giveUpAt; {
