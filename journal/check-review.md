@@ -902,6 +902,7 @@ These await a second reader.
 ## Leases (awaiting a second reader)
 
 `TestTheSummaryClaimsOnlyThePromisesThatWereTested` lists P10 among the untested. `TestACoopMakesRegistersAndChecksItsPostQuantumKey` sets `chain.no_pq_key`, since the devnet now registers a key of its own. The alerts' test has two more alerts.
+The signer's tests follow the 512 leaves a slot, and the one of a crash of every voter now expects one envelope.
 
 ## A mutant that follows its line
 
@@ -937,3 +938,4 @@ It is stricter: damage before a block's auction no longer excuses its value. Thi
 ## The `change-over` scenario
 
 It is now built in, unchanged. `TestNewRelaysDeliverAHeaderThatOldOnesServed` also has a bid saved through the old release's gateway, which runs throughout.
+

@@ -1,6 +1,6 @@
 # Izar: one-time signatures on 40 relays
 
-This is a design. Only [the making and registering of the key](pq-key.md) is built. It follows the draft in consensus-specs 96c24f0 (`specs/izar`). No figure here is measured.
+This is the first design, which [leases by slot](leases.md) have replaced. It follows the draft in consensus-specs 96c24f0 (`specs/izar`). No figure here is measured.
 
 ## The problem
 

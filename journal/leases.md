@@ -19,17 +19,17 @@ It leased ranges of 4,096 leaves by a quorum's durable vote, and tied ranges to 
 | Each voter owns some of each slot's leaves, with no messages | A relay and its clone own the same |
 | A subtree for each epoch, leased in memory | After a restart of most voters nothing is sold for up to 6.4 minutes |
 | Voters sync their grants, and trust a folder that looks untouched | A snapshot of the disk looks untouched |
-| **256 leaves for each slot, leased in memory** | Chosen. It costs the key's life, which is then fixed at 2^24 slots, or 6.4 years |
+| **512 leaves for each slot, leased in memory** | Chosen. It costs the key's life, which is then fixed at 2^23 slots, or 3.2 years |
 
 ## The rules
 
 `core/leases` has them, and nothing is written to disk. So a wipe, a restore and a restart are one fault.
 
-1. **A leaf belongs to a slot,** and signs only its bids and envelopes. Its place in the key is the slot times 256, modulo the key's size. Counting from the fork would give two answers while a fork is being moved.
+1. **A leaf belongs to a slot,** and signs only its bids and envelopes. Its place in the key is the slot times 512, modulo the key's size. Counting from the fork would give two answers while a fork is being moved.
 2. **A voter holds each leaf for the first request that names it.** A request has a random name of 128 bits, and its answers count for 800 ms. A name for each process would be shared by a copy of its memory.
 3. **A voter leases a slot only once both its network time and its beacon node have that on sale,** and only under the roster that it knows to serve the slot.
 4. **A voter is sure only of slots above its floor.** It learns that from a quorum, after it starts and again for each roster. Each names the furthest slot that its clock, its node or its memory has on sale.
-5. **A request wins a leaf if a quorum holds it, and most voters in each of two regions are sure.** The leaf's number fixes those regions, which are neighbours in a ring. Any majority of a ring has two neighbours, so every quorum can lease some leaves.
+5. **A request wins a leaf if a quorum holds it, and most voters in each of two regions are sure.** The leaf's number fixes those regions. Every pair has its share, so any quorum can lease over a quarter of the leaves.
 
 ## Why it holds
 
@@ -51,11 +51,31 @@ No rule can tell a perfect replay from the first time, or one network from its c
 
 ## What it costs
 
-A voter keeps two leaves in hand for the slot on sale, and asks for more as it spends them. That is two rounds of calls to every voter in each slot: one to see who is sure, and one for the leaves.
+A voter keeps a leaf for the envelope and its share of 16 bids in hand for the slot on sale, and asks for more as it spends them. That is two rounds of calls to every voter in each slot: one to see who is sure, and one for the leaves.
 Asking at once was the first plan, but voters whose nodes are late would then waste the pool. A follower leases only when it must sign, and from half of the pool.
 
-If most voters in one of each two neighbouring regions restart at once, nobody can lease the slot in progress or the next. Relays that did not restart still have their leaves. If all did, a block that took a bid just before gets no envelope, where BLS would have signed one.
-A voter's checkpoint could have carried its grants over a crash, but a snapshot of the machine would bring that back too.
+If most voters restart at once in all regions but one, nobody can lease the slot in progress or the next. Relays that did not restart still have their leaves.
+
+## A crash of every relay
+
+With leases alone, a block that took a bid just before such a crash got no envelope, where BLS would have signed one. That loses the bid's stake, and is a weaker P4.
+
+| Option | Why not |
+|---|---|
+| The checkpoint carries a voter's grants | Every grant is then a write, and the floor gains an exception |
+| Leaves that go on sale by the second | Only a clock could guard them |
+| A fixed leaf for a block that has over 80% of the votes | The envelope waits for the votes, and the stake rests on a node's count of them |
+| **Each voter moves one leased leaf to shared memory** | Chosen |
+
+To the leases that leaf is spent. It is an empty file, which one rename binds to an envelope before anything is signed. So clones on one machine cannot give it two, and a run that died after signing is followed by one that signs the same.
+No backup has it. A reboot loses it, but a voter that has rebooted casts no vote in that slot either.
+
+In `izar-blackout`, with five relays on two cores, the envelope came 805 ms after the block, and 153 ms with BLS. It first took over 2 s, since the library built the subtree twice in each relay.
+
+## A pool that ran dry
+
+The first version had 256 leaves a slot, guarded by neighbours in a ring of regions. A sweep's seed 4056 found a follower with no leaf. Three live regions of five may hold only one pair of neighbours, and so 51 leaves for up to 21 voters, who also collide.
+A new test with seven voters a region failed at once. Giving every pair of regions a share, and each slot 512 leaves, leaves at least 142. It halves the key's life.
 
 ## The evidence
 

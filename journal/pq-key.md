@@ -36,7 +36,3 @@ A tester (a model) found two faults in the files. A write that failed left an em
 beacon-APIs #700 adds a call for builders' keys, and is not merged. The first plan was to use only that. But neither Lighthouse nor Prysm had it, in the main branch or the dozen newest refs, so every real check would have said "cannot tell".
 The keys are the last field of Heze's state, so a stream of its SSZ can be skipped through in constant memory. That costs the node hundreds of megabytes, so a relay does it once in 300 slots, in the middle of a slot.
 No real node's state has been read: the scripted chain's has those offsets in their places, and zeros between.
-
-## Left for Izar
-
-The library asks for `CGO_LDFLAGS=-Wl,--no-relax`, so that its proved verifier is linked byte for byte. So far relays verify nothing, and the command only checks its own proof. Release builds need the flag once relays verify others' signatures.

@@ -69,14 +69,14 @@ func describeRegistration(ctx context.Context, chain *beacon.Client, key *config
 	return "The chain has this key. There is no need to send the transaction again."
 }
 
-// writeUsedLeaves tells any other signer, in EIP-8559's format, which leaf the proof has spent.
+// writeUsedLeaves tells any other signer, in EIP-8559's format, to use no leaf. The proof has spent the first, and relays may spend any other.
 func writeUsedLeaves(key *config.PQKey, network *eth.Network) error {
 	type object = map[string]any
-	leaf := strconv.Itoa(eth.ProofLeaf)
+	last := strconv.FormatUint(1<<key.Height-1, 10)
 	text, err := json.MarshalIndent(object{
 		"metadata": object{"interchange_format_version": "6", "genesis_validators_root": network.GenesisValidatorsRoot.String()},
 		"data": []object{{
-			"pubkey": key.Public, "used_leaf_ranges": []object{{"first": leaf, "last": leaf}}, "signed_blocks": []any{}, "signed_attestations": []any{},
+			"pubkey": key.Public, "used_leaf_ranges": []object{{"first": "0", "last": last}}, "signed_blocks": []any{}, "signed_attestations": []any{},
 		}},
 	}, "", "  ")
 	if err != nil {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/leases"
@@ -29,7 +30,8 @@ func (r *Relay) openLeases() {
 		},
 	})
 	if tree := r.setup.PQTree; tree != nil {
-		r.onChain.PQ = onchain.NewPQSigner(tree, r.leases)
+		scope := fmt.Append(nil, r.setup.PQKey.Public, r.network.GenesisTime.UnixMilli())
+		r.onChain.PQ = onchain.NewPQSigner(tree, r.leases, r.dataDir.KeptLeaves(scope))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	library "ethereum.github.io/eth-xmss-vrf/go"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"golang.org/x/sync/singleflight"
 )
 
 // A key has 2^height leaves.
@@ -45,6 +46,8 @@ func (k *PublicKey) UnmarshalText(text []byte) error {
 type Key struct {
 	public PublicKey
 	secret *library.XmssSecretKey
+	// The library would build a subtree once for each call that wants it meanwhile.
+	preparing singleflight.Group
 }
 
 // Open hands the finished tree to the library, which checks it against the seed. For a full key that takes 300 ms.
@@ -62,10 +65,16 @@ func (t *Tree) Open() (*Key, error) {
 }
 
 // Prepare builds the subtree of 8,192 leaves that a leaf is in, which would add 200 ms to its first signature. Two are kept.
-func (k *Key) Prepare(leaf uint32) error { return k.secret.PrepareSubtree(leaf) }
+func (k *Key) Prepare(leaf uint32) error {
+	_, err, _ := k.preparing.Do(fmt.Sprint(leaf>>subtreeHeight), func() (any, error) { return nil, k.secret.PrepareSubtree(leaf) })
+	return err
+}
 
 // Sign spends a leaf on a 32-byte digest. The caller must see that the leaf never signs another.
 func (k *Key) Sign(digest [32]byte, leaf uint32) (Signature, error) {
+	if err := k.Prepare(leaf); err != nil {
+		return Signature{}, err
+	}
 	signature, err := k.secret.Sign(messageOf(digest), leaf)
 	if err == nil {
 		err = Verify(k.public, digest, signature)

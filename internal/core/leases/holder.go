@@ -43,10 +43,10 @@ func (k *Keeper) StockUp(slot auction.Slot) {
 	}
 }
 
-// Covers reports whether the process has a leaf for a slot's envelope, or has spent one on that.
+// Covers reports whether a voter has a leaf for a slot's envelope, or has spent one on that.
 func (k *Keeper) Covers(slot auction.Slot) bool {
 	p := k.purses[slot]
-	return p != nil && (len(p.leaves) > 0 || p.spent)
+	return p != nil && k.votesIn(k.TermOf(slot)) && (len(p.leaves) > 0 || p.spent)
 }
 
 // Take spends a leaf on one message, even if that is never signed. If there is none, one is asked for.
@@ -102,21 +102,25 @@ func (k *Keeper) collect(r *round) {
 	for _, leaf := range r.Leaves {
 		holds := func(id roster.RelayID) bool { return slices.Contains(r.grants[id].Yours, leaf) }
 		vouches := func(id roster.RelayID) bool { return holds(id) && r.grants[id].Sure }
-		if !r.won[leaf] && r.members.IsQuorum(holds) && panelAgrees(r.members, panelOf(r.members, leaf), vouches) {
+		if !r.won[leaf] && r.members.IsQuorum(holds) && panelOf(r.members, leaf).agrees(r.members, vouches) {
 			p := k.purse(r.Slot)
 			r.won[leaf], p.leaves, k.leased = true, append(p.leaves, leaf), max(k.leased, r.Slot)
 		}
 	}
 }
 
-// panelOf returns the first of the two regions that guard a leaf. The second is the next in a ring, so every quorum has both of some leaves.
+// panel is the two regions that guard a leaf. Every pair has its share, so every quorum can lease some.
 // A cloned voter could be all that two quorums share. But two leases of one leaf also share a voter in each of these regions.
-func panelOf(members *roster.Roster, leaf Leaf) roster.Region {
-	return roster.Region(leaf) % members.Regions()
+type panel [2]roster.Region
+
+func panelOf(members *roster.Roster, leaf Leaf) panel {
+	regions := Leaf(members.Regions())
+	first := leaf % regions
+	return panel{roster.Region(first), roster.Region((first + 1 + leaf/regions%(regions-1)) % regions)} //nolint:gosec // below the number of regions
 }
 
-func panelAgrees(members *roster.Roster, first roster.Region, in func(roster.RelayID) bool) bool {
-	return members.MostVoters(first, in) && members.MostVoters((first+1)%members.Regions(), in)
+func (p panel) agrees(members *roster.Roster, in func(roster.RelayID) bool) bool {
+	return members.MostVoters(p[0], in) && members.MostVoters(p[1], in)
 }
 
 // offered returns the free leaves that the voters could grant, since a request that fails wastes its leaves.
@@ -125,18 +129,18 @@ func (r *round) offered(toVoter bool) (free []Leaf) {
 	if !r.members.IsQuorum(func(id roster.RelayID) bool { return r.grants[id].Willing }) {
 		return nil
 	}
-	var taken [PerSlot]bool
+	var taken Leaves
 	for _, g := range r.grants {
-		for _, leaf := range g.Taken {
-			taken[leaf] = true
+		for i, bits := range g.Taken {
+			taken[i] |= bits
 		}
 	}
-	var able [roster.MaxRegions]bool
-	for panel := range r.members.Regions() {
-		able[panel] = panelAgrees(r.members, panel, func(id roster.RelayID) bool { return r.grants[id].Sure })
+	var sure [roster.MaxRegions]bool
+	for region := range r.members.Regions() {
+		sure[region] = r.members.MostVoters(region, func(id roster.RelayID) bool { return r.grants[id].Sure })
 	}
-	for leaf := firstLeaf; leaf != 0; leaf++ {
-		if !taken[leaf] && able[panelOf(r.members, leaf)] && (toVoter || leaf < PerSlot/2) {
+	for leaf := firstLeaf; leaf < PerSlot; leaf++ {
+		if p := panelOf(r.members, leaf); !taken.has(leaf) && sure[p[0]] && sure[p[1]] && (toVoter || leaf < PerSlot/2) {
 			free = append(free, leaf)
 		}
 	}

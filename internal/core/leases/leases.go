@@ -56,7 +56,8 @@ type Grant struct {
 	// Willing is set if it leases the slot's leaves, and Sure if it also remembers all that it has leased of them.
 	Willing, Sure bool
 	// Yours are the leaves that it holds for this request, and Taken those that it holds for any.
-	Yours, Taken []Leaf
+	Yours []Leaf
+	Taken Leaves
 }
 
 // Config is what a Keeper is told when its relay starts.

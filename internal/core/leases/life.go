@@ -3,10 +3,16 @@ package leases
 import "github.com/tollgate-relay/tollgate/internal/core/auction"
 
 // PerSlot is how many leaves each slot has. A release that changed it, or Index, would use leaves again.
-const PerSlot = 256
+const PerSlot = 512
 
 // Leaf is one of a slot's.
-type Leaf = uint8
+type Leaf = uint16
+
+// Leaves is a set of a slot's.
+type Leaves [PerSlot / 8]byte
+
+func (s *Leaves) add(leaf Leaf)      { s[leaf/8] |= 1 << (leaf % 8) }
+func (s *Leaves) has(leaf Leaf) bool { return s[leaf/8]&(1<<(leaf%8)) != 0 }
 
 // firstLeaf spares leaf 0 of the key, which signed its registration.
 const firstLeaf Leaf = 1

@@ -45,7 +45,9 @@ func (k *Keeper) Answer(now Reading, from roster.RelayID, ask Ask) Grant {
 			book[leaf], g.Yours = ask.Name, append(g.Yours, leaf)
 		}
 	}
-	g.Taken = slices.Sorted(maps.Keys(book))
+	for leaf := range book {
+		g.Taken.add(leaf % PerSlot)
+	}
 	return g
 }
 

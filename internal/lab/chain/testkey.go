@@ -10,7 +10,7 @@ import (
 )
 
 // spareSlots allow for a network that is slow to start, or is left running.
-const spareSlots = 64
+const spareSlots = 32
 
 var testKeys sync.Map
 

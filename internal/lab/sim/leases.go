@@ -18,13 +18,14 @@ const (
 
 const leaseTick = 60 * ms
 
-// signers runs the real leases in any world, and checks each leaf that is spent. Each is taken for a message of its own.
+// signers runs the real leases in any world, and checks each leaf that is spent.
 type signers struct {
 	*world
 	luck dice
 	life leases.Life
-	// spent has the slot for which each leaf of the key was spent.
-	spent map[uint32]auction.Slot
+	// spent has the message that each leaf of the key has signed.
+	spent    map[uint32]signed
+	messages uint64
 	// greedy signers spend every leaf that they can get, so that one which is leased twice is sure to show.
 	greedy bool
 	// hasty signers ask for leaves whatever the voters last said, since that may have changed.
@@ -34,17 +35,24 @@ type signers struct {
 	delay func(from, to *signer) (_ time.Duration, arrives bool)
 }
 
+type signed struct {
+	slot    auction.Slot
+	message auction.Hash
+}
+
 // signer is one process.
 type signer struct {
 	*leases.Keeper
 	reading func() leases.Reading
+	// memory is its machine's, if that keeps leaves.
+	memory *keptLeaves
 	// run does something in the process, unless that has ended.
 	run func(func())
 }
 
 func (w *world) newSigners(luck dice) *signers {
 	// Leaf 0 signed the key's registration. The key's end is in reach, and so is the slot at which its leaves wrap round.
-	return &signers{world: w, luck: luck, life: leases.Life{First: 2, Leaves: 16 * leases.PerSlot}, spent: map[uint32]auction.Slot{0: 0}}
+	return &signers{world: w, luck: luck, life: leases.Life{First: 2, Leaves: 16 * leases.PerSlot}, spent: map[uint32]signed{0: {}}}
 }
 
 func (s *signers) newKeeper(self roster.RelayID, termOf func(auction.Slot) leases.Term) *leases.Keeper {
@@ -59,7 +67,9 @@ func (s *signers) tend(p *signer) {
 	now := p.reading()
 	onSale := s.slotOnSale(now.Clock)
 	for _, slot := range []auction.Slot{onSale - 1, onSale, now.Chain} {
-		p.StockUp(slot)
+		if p.StockUp(slot); p.memory != nil && p.Covers(slot) {
+			s.tendReserve(p, slot)
+		}
 		for s.greedy && s.sign(p, slot, s.luck.chance(0.5)) {
 		}
 	}
@@ -92,13 +102,20 @@ func (s *signers) sign(p *signer, slot auction.Slot, envelope bool) bool {
 	if !ok {
 		return false
 	}
-	s.count("checked: leaves spent")
-	index := s.life.Index(slot, leaf)
-	if first, twice := s.spent[index]; twice {
-		s.violate(OneMessage, "relay %d signed for slot %d with leaf %d, which had signed for slot %d", p.Self, slot, index, first)
-	}
-	s.spent[index] = slot
+	s.messages++
+	var message auction.Hash
+	binary.BigEndian.PutUint64(message[1:], s.messages)
+	s.note(p, leaf, signed{slot, message})
 	return true
+}
+
+func (s *signers) note(p *signer, leaf leases.Leaf, what signed) {
+	s.count("checked: leaves spent")
+	index := s.life.Index(what.slot, leaf)
+	if first, twice := s.spent[index]; twice && first != what {
+		s.violate(OneMessage, "relay %d signed for slot %d with leaf %d, which had signed for slot %d", p.Self, what.slot, index, first.slot)
+	}
+	s.spent[index] = what
 }
 
 // leaseWorld has only leases, and so room for many more faults than the whole protocol would outlive.
@@ -123,6 +140,7 @@ type leaseWorld struct {
 type leaseMachine struct {
 	roster.Member
 	process *signer
+	memory  *keptLeaves
 	// knows counts the rosters that it has heard of, and side is its part of the network.
 	knows, side          int
 	clockSkew, chainSkew time.Duration
@@ -197,7 +215,10 @@ func (s *leaseWorld) originals() (machines []*leaseMachine) {
 }
 
 func (s *leaseWorld) start(m *leaseMachine) {
-	p, origin := &signer{}, s.upTo(time.Hour)
+	if m.memory == nil {
+		m.memory = &keptLeaves{}
+	}
+	p, origin := &signer{memory: m.memory}, s.upTo(time.Hour)
 	m.process = p
 	p.Keeper = s.newKeeper(m.ID, func(slot auction.Slot) (term leases.Term) {
 		for _, reign := range s.reigns[:m.knows] {
@@ -261,7 +282,11 @@ func (s *leaseWorld) disturb(fault string) {
 	case "clone":
 		if m := pick(s.dice, s.originals()...); m.Region == s.cloned && len(s.machines) < len(s.originals())+4 {
 			s.machines = append(s.machines, &leaseMachine{Member: m.Member, knows: m.knows, side: s.random.IntN(2)})
-			s.start(s.machines[len(s.machines)-1])
+			clone := s.machines[len(s.machines)-1]
+			if s.chance(0.5) { // it runs on the same machine
+				clone.memory = m.memory
+			}
+			s.start(clone)
 		}
 	case "links":
 		s.loss, s.slowest = pick(s.dice, 0, 0, 0.2), pick(s.dice, 90*ms, 90*ms, 700*ms, 3*s.slotDuration)
@@ -281,6 +306,9 @@ func (s *leaseWorld) disturb(fault string) {
 func (s *leaseWorld) strike(m *leaseMachine, fault string, skew time.Duration) {
 	switch fault {
 	case "restart":
+		if s.chance(0.3) { // the machine has lost power
+			m.memory = nil
+		}
 		s.start(m)
 	case "crash":
 		if s.chance(0.3) {
@@ -345,7 +373,7 @@ func (s *leaseWorld) heal() {
 	quorum, follower := s.drawQuorum(members), s.machines[members.Followers(0)[0]]
 	var voters []*leaseMachine
 	for i, m := range s.machines {
-		*m = leaseMachine{Member: m.Member, process: m.process, knows: len(s.reigns)}
+		*m = leaseMachine{Member: m.Member, process: m.process, memory: m.memory, knows: len(s.reigns)}
 		if int(m.ID) == i && quorum[m.ID] {
 			voters = append(voters, m)
 		} else if m != follower {
@@ -369,6 +397,14 @@ func (s *leaseWorld) heal() {
 	s.sign(follower.process, slot, true)
 	s.runFor(500 * ms)
 	s.expect(s.sign(follower.process, slot, true), follower, slot, "an envelope, half a second after it started")
+	for range 2 {
+		for _, m := range voters {
+			s.start(m)
+		}
+		for _, m := range voters {
+			s.expect(s.signFromReserve(m.process, slot, 1), m, slot, "an envelope, after every voter had crashed")
+		}
+	}
 }
 
 func (s *leaseWorld) expect(signed bool, m *leaseMachine, slot auction.Slot, what string) {

@@ -44,8 +44,8 @@ type Leases struct {
 	// signs is set if the relay has the key, and ready if it also has a leaf for the nearest slot's envelope.
 	signs, ready atomic.Bool
 	// lacking is the slot since which it has not, or zero.
-	lacking, spent atomic.Uint64
-	poke           chan struct{}
+	lacking atomic.Uint64
+	poke    chan struct{}
 
 	mu     sync.Mutex
 	keeper *leases.Keeper
@@ -192,7 +192,6 @@ func (l *Leases) take(slot auction.Slot, envelope bool, patience time.Duration) 
 		granted := l.granted
 		l.mu.Unlock()
 		if l.wake(); ok {
-			l.spent.Add(1)
 			return leaf, nil
 		}
 		select {

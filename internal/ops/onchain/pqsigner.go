@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -20,17 +21,21 @@ const bidPatience, envelopePatience = 0, time.Second
 type PQSigner struct {
 	tree *xmss.Tree
 	// key is opened in the background, so that a relay starts no later for it.
-	key    func() (*xmss.Key, error)
-	leases *Leases
+	key     func() (*xmss.Key, error)
+	leases  *Leases
+	reserve leases.Reserve
+	// reserved is the last slot for which that has a leaf, and tried the last for which Run has given it one.
+	reserved, spent atomic.Uint64
+	tried           auction.Slot
 
 	mu     sync.Mutex
 	signed map[eth.Signing]func() (xmss.Signature, error)
 }
 
 // NewPQSigner takes a finished tree, and has the leases keep leaves in hand for it.
-func NewPQSigner(tree *xmss.Tree, l *Leases) *PQSigner {
+func NewPQSigner(tree *xmss.Tree, l *Leases, memory leases.Memory) *PQSigner {
 	l.signs.Store(true)
-	return &PQSigner{tree: tree, key: sync.OnceValues(tree.Open), leases: l, signed: map[eth.Signing]func() (xmss.Signature, error){}}
+	return &PQSigner{tree: tree, key: sync.OnceValues(tree.Open), leases: l, reserve: leases.Reserve{Memory: memory}, signed: map[eth.Signing]func() (xmss.Signature, error){}}
 }
 
 // PublicKey implements eth.PQSigner.
@@ -78,21 +83,45 @@ func (s *PQSigner) spend(m eth.Signing) (xmss.Signature, error) {
 	if err != nil {
 		return xmss.Signature{}, err
 	}
-	patience := time.Duration(bidPatience)
-	if m.Envelope {
-		patience = envelopePatience
-	}
-	leaf, err := s.leases.take(m.Slot, m.Envelope, patience)
+	leaf, err := s.leafFor(m)
 	if err != nil {
 		return xmss.Signature{}, err
 	}
+	s.spent.Add(1)
 	return key.Sign(m.Root, life.Index(m.Slot, leaf))
 }
 
-// Run builds each slot's part of the tree before that is needed, and after the last slot's envelope has had its time.
+func (s *PQSigner) leafFor(m eth.Signing) (leases.Leaf, error) {
+	if !m.Envelope {
+		return s.leases.take(m.Slot, false, bidPatience)
+	} else if leaf, ok := s.reserve.Spend(m.Slot, m.Root); ok {
+		return leaf, nil
+	}
+	return s.leases.take(m.Slot, true, envelopePatience)
+}
+
+// fillReserve tries once it has a leaf, and not again if the machine cannot keep that.
+func (s *PQSigner) fillReserve(slot auction.Slot) {
+	take := func() (_ leases.Leaf, ok bool) {
+		if s.tried == slot || !s.leases.ready.Load() {
+			return 0, false
+		}
+		leaf, err := s.leases.take(slot, false, 0)
+		if err == nil {
+			s.tried = slot
+		}
+		return leaf, err == nil
+	}
+	if s.reserved.Load() != uint64(slot) && s.reserve.Fill(slot, take) {
+		s.reserved.Store(uint64(slot))
+	}
+}
+
+// Run reserves each slot's leaf and builds its part of the tree before they are needed, and after the last slot's envelope has had its time.
 func (s *PQSigner) Run(ctx context.Context) {
 	for ok := true; ok; ok = wait.For(ctx, s.leases.Network.SlotDuration/24) {
 		if life, slot := s.Life(), s.leases.nearestSlot(); life.Has(slot) {
+			s.fillReserve(slot)
 			if key, err := s.key(); err == nil {
 				_ = key.Prepare(life.Index(slot, 0)) // Sign would report the same
 			}
@@ -122,12 +151,16 @@ func (s *PQSigner) Leaves() *PQLeaves {
 	slot := l.nearestSlot()
 	term, lacking := l.TermOf(slot), auction.Slot(l.lacking.Load())
 	return &PQLeaves{
-		Size: life.Leaves, Left: life.Left(slot), EndSlot: life.End(), Ends: l.Network.SlotStart(life.End()), Spent: l.spent.Load(),
+		Size: life.Leaves, Left: life.Left(slot), EndSlot: life.End(), Ends: l.Network.SlotStart(life.End()), Spent: s.spent.Load(),
 		Unleased: life.Has(slot) && term.Members != nil && term.Members.Votes(l.Self) && lacking != 0 && lacking+2 < slot,
 	}
 }
 
 // HasLeaf reports whether the relay could sign the nearest slot's envelope with no help. It takes no lock.
 func (s *PQSigner) HasLeaf() bool {
-	return s != nil && s.leases.ready.Load() && s.Life().Has(s.leases.nearestSlot())
+	if s == nil {
+		return false
+	}
+	slot := s.leases.nearestSlot()
+	return s.Life().Has(slot) && (s.leases.ready.Load() || s.reserved.Load() == uint64(slot))
 }

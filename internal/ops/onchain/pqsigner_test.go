@@ -24,7 +24,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 )
 
-// smallKey lasts 32 slots.
+// smallKey lasts 16 slots.
 var smallKey = sync.OnceValue(func() *xmss.Tree {
 	tree, _ := xmss.NewTree(xmss.Seed{7}, xmss.MinHeight, nil)
 	tree.Grow(context.Background())
@@ -39,6 +39,27 @@ type coop struct {
 	handlers sync.Map
 	signers  [3]*onchain.PQSigner
 	stops    [3]func()
+	memories [3]memory
+}
+
+type memory struct{ sync.Map }
+
+func (m *memory) Add(k leases.Kept)    { m.Store(k, nil) }
+func (m *memory) Remove(k leases.Kept) { m.Delete(k) }
+
+func (m *memory) List() (all []leases.Kept) {
+	for k := range m.Range {
+		all = append(all, k.(leases.Kept)) //nolint:forcetypeassert // only those are stored
+	}
+	return all
+}
+
+func (m *memory) Swap(old, next leases.Kept) bool {
+	_, found := m.LoadAndDelete(old)
+	if found {
+		m.Add(next)
+	}
+	return found
 }
 
 type coopPeers struct {
@@ -83,8 +104,9 @@ func (c *coop) start(i int) {
 		},
 	})
 	ctx, cancel := context.WithCancel(c.t.Context())
-	c.signers[i], c.stops[i] = onchain.NewPQSigner(smallKey(), l), func() { cancel(); c.handlers.Delete(self) }
+	c.signers[i], c.stops[i] = onchain.NewPQSigner(smallKey(), l, &c.memories[i]), func() { cancel(); c.handlers.Delete(self) }
 	go l.Run(ctx)
+	go c.signers[i].Run(ctx)
 }
 
 func (c *coop) until(slot auction.Slot) { time.Sleep(time.Until(c.network.SlotStart(slot))) }
@@ -113,7 +135,7 @@ func TestAMessageKeepsItsSignatureAndNoOtherGetsItsLeaf(t *testing.T) {
 			require.EqualValues(t, 3, c.signers[i].Leaves().Spent)
 		}
 		require.Len(t, leaves, 9)
-		require.EqualValues(t, 29*leases.PerSlot, c.signers[0].Leaves().Left)
+		require.EqualValues(t, 13*leases.PerSlot, c.signers[0].Leaves().Left)
 	})
 }
 
@@ -125,6 +147,7 @@ func TestAnEnvelopeOutlivesTheRelayThatSignedItsBid(t *testing.T) {
 		first, took := c.sign(1, 3, 2, true)
 		require.Zero(t, took)
 
+		c.memories[0].Clear()
 		c.start(0)
 		second, took := c.sign(0, 3, 2, true)
 		require.Less(t, took, 500*time.Millisecond, "a relay that has just started leases a leaf")
@@ -132,14 +155,15 @@ func TestAnEnvelopeOutlivesTheRelayThatSignedItsBid(t *testing.T) {
 	})
 }
 
-func TestNothingIsSignedForASlotThatEveryVoterHasForgotten(t *testing.T) {
+func TestOnlyOneEnvelopeIsSignedForASlotThatEveryVoterHasForgotten(t *testing.T) {
 	withCoop(t, func(c *coop) {
 		c.until(3)
 		for i := range c.signers {
 			c.stops[i]()
 			c.start(i)
 		}
-		_, err := c.signers[0].Sign(eth.Signing{Slot: 3, Envelope: true})
+		c.sign(0, 3, 1, true)
+		_, err := c.signers[0].Sign(eth.Signing{Slot: 3, Root: auction.Hash{2}, Envelope: true})
 		require.ErrorContains(t, err, "no quorum has leased")
 		c.until(4)
 		require.False(t, c.signers[0].HasLeaf())
@@ -159,16 +183,16 @@ func TestNothingIsSignedForASlotThatEveryVoterHasForgotten(t *testing.T) {
 func TestIzarNeedsAKeyThatTheChainHasAndThatHasLeaves(t *testing.T) {
 	withCoop(t, func(c *coop) {
 		id := identity(eth.Izar, new(uint64(3)))
-		require.ErrorContains(t, id.WhyNotServe(31), "builder_pq_key_file is not set")
+		require.ErrorContains(t, id.WhyNotServe(15), "builder_pq_key_file is not set")
 		id.PQ = c.signers[0]
-		require.ErrorContains(t, id.WhyNotServe(31), "no beacon node has shown")
+		require.ErrorContains(t, id.WhyNotServe(15), "no beacon node has shown")
 		go id.Watch(c.t.Context(), func(context.Context, auction.PublicKey) (beacon.Builder, error) {
 			return beacon.Builder{Status: beacon.Active}, nil
 		}, slog.New(slog.DiscardHandler))
 		synctest.Wait()
-		require.NoError(t, id.WhyNotServe(31))
-		require.ErrorContains(t, id.WhyNotServe(32), "ran out")
-		_, err := id.PQ.Sign(eth.Signing{Slot: 32})
-		require.ErrorContains(t, err, "no leaves for slot 32")
+		require.NoError(t, id.WhyNotServe(15))
+		require.ErrorContains(t, id.WhyNotServe(16), "ran out")
+		_, err := id.PQ.Sign(eth.Signing{Slot: 16})
+		require.ErrorContains(t, err, "no leaves for slot 16")
 	})
 }

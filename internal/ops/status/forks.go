@@ -34,7 +34,7 @@ func (f facts) builderKeyEnding(found report) {
 
 // leavesEnding gives a full key's owners five months, since a new builder needs a new key, a deposit and a roster.
 func (f facts) leavesEnding(found report) {
-	if l := f.PQLeaves; l != nil && l.Left <= l.Size/16 {
+	if l := f.PQLeaves; l != nil && l.Left <= l.Size/8 {
 		found("", nil, "the builder's post-quantum key has %d leaves left, and signs nothing from slot %d on", l.Left, l.EndSlot)
 	}
 }

@@ -98,7 +98,7 @@ func TestEachFaultHasItsProblemsAndNoOthers(t *testing.T) {
 		"Izar ahead":                         {func(s *Status) { s.UnsupportedFrom, s.UnsupportedFork = new(auction.Slot(99)), "izar" }, nil, []string{"fork_unsupported"}, nil},
 		"no post-quantum key":                {func(s *Status) { s.PQKey = &onchain.PQStanding{Problem: "none", Due: true} }, nil, []string{"builder_key_ending"}, nil},
 		"a key near its end":                 {func(s *Status) { s.PQLeaves = &onchain.PQLeaves{Size: 8192, Left: 512} }, nil, []string{"leaves_ending"}, nil},
-		"no leases":                          {func(s *Status) { s.PQLeaves = &onchain.PQLeaves{Size: 8192, Left: 768, Unleased: true} }, nil, []string{"leaves_unleased"}, nil},
+		"no leases":                          {func(s *Status) { s.PQLeaves = &onchain.PQLeaves{Size: 8192, Left: 1536, Unleased: true} }, nil, []string{"leaves_unleased"}, nil},
 		"Gloas ahead with no key":            {func(s *Status) { s.GloasFrom, s.GloasProblem = new(auction.Slot(99)), "no key" }, nil, []string{"gloas_not_set_up"}, nil},
 		"Gloas begun with no key":            {func(s *Status) { s.GloasFrom, s.GloasProblem = new(auction.Slot(6)), "no key" }, nil, []string{"gloas_not_set_up"}, Jobs},
 		"an unknown transaction":             {func(s *Status) { s.UnknownType = &eth.UnknownType{Type: 7} }, nil, []string{"transaction_unsupported"}, nil},

@@ -72,7 +72,10 @@ func memoryPath(volatile, dataDir string, owner []byte) (string, error) {
 // Forget deletes what shared memory holds for a relay that will not run again.
 func Forget(dataDir string, owner []byte) {
 	if path, err := memoryPath(SharedMemory, dataDir, owner); err == nil {
-		_ = os.Remove(path) // a follower has none
+		files, _ := filepath.Glob(path + "*")
+		for _, file := range files {
+			_ = os.Remove(file)
+		}
 	}
 }
 
