@@ -2,8 +2,8 @@
 //
 // A bid is screened unread (screen.go), and waits at the relay that took it (queue.go). That relay
 // tells its region's scheduler of the best that it has (grants.go). The scheduler grants the best of
-// the region as fast as its window of bytes in flight allows (scheduler.go, flights.go, gauge.go), and the
-// bid is then uploaded and handed to replication (upload.go). Most bids never get that far: they are
+// the region as fast as the network stores them (scheduler.go, flights.go, gauge.go), unless another region would
+// overtake it (yield.go, lull.go). The bid is then uploaded and handed to replication (upload.go). Most bids never get that far: they are
 // outbid while they wait, having cost neither a signature check nor a byte of payload.
 //
 // A bid's value is only a claim until it has been checked, so it competes only on its sender's
@@ -41,6 +41,7 @@ type Gossip interface {
 type Replicator interface {
 	Bar(auction.Key) *auction.Rank
 	Choose(auction.Slot) placement.Placement
+	TransferTime(bytes int) time.Duration
 	Striped(placement.Placement) bool
 	Stage(replication.Upload, placement.Placement)
 	Pledge(replication.Upload, placement.Placement)
@@ -93,8 +94,11 @@ type Admission struct {
 	launches      meter
 
 	// lent is set while the scheduler lets this relay send one bid unasked.
-	lent      bool
+	lent bool
+	// pace is its last word on the network.
+	pace      message.Pace
 	scheduler scheduler
+	watched   []watched
 }
 
 // New returns an admission with no bids.
@@ -107,7 +111,7 @@ func New(h *host.Host, config Config) *Admission {
 	for class := range a.pools {
 		a.pools[class] = newPool()
 	}
-	a.scheduler = scheduler{flights: flights{Host: h, gauge: gauge{delay: usualDelay}}, bar: config.Replicator.Bar, strangersDisk: &a.strangersDisk}
+	a.scheduler = scheduler{flights: flights{Host: h, transferTime: config.Replicator.TransferTime}, bar: config.Replicator.Bar, strangersDisk: &a.strangersDisk}
 	return a
 }
 
@@ -119,17 +123,24 @@ func (a *Admission) Receive(from host.Route, m message.Message) {
 	case *message.Sent:
 		a.scheduler.onSent(from, m)
 	case *message.Receipt:
+		a.timeReceipt(m)
 		a.scheduler.onReceipt(m)
 	case *message.Valid:
 		a.overtake(&m.Bid)
 		a.scheduler.proved(&m.Bid)
+		a.scheduler.onLaunch(from.Peer, m)
 		if from.Peer != a.Self.ID {
 			a.strangersDisk.charge(a.Now, diskTime(m.StrangersBytes))
+			if len(m.SentTo) > 0 {
+				a.watch(m.Bid.StepID(), from.Peer)
+			}
 		}
+	case *message.Lull:
+		a.scheduler.onLull(m)
 	case *message.Grant:
 		a.onGrant(m)
 	case *message.Loan:
-		a.lent = m.Open
+		a.lent, a.pace = m.Open, m.Pace
 		a.advanceAll()
 	}
 }
@@ -174,6 +185,7 @@ func (a *Admission) Forget() {
 	}
 	a.queues = slices.DeleteFunc(a.queues, past)
 	a.forgetAccounts()
+	a.watched = slices.DeleteFunc(a.watched, func(w watched) bool { return a.Now > w.leftAt+longestFlight })
 }
 
 // Waiting counts the bids in an auction's queue.

@@ -13,10 +13,16 @@ import (
 const (
 	// launchBytes is what a bid's messages, checks and syncs cost, in bytes of payload.
 	launchBytes = 100_000
-	// Bids of restBytes, or a first one that is still being uploaded, leave a whole backlog apart. longestRest leaves a waiting bid time for its turn.
-	restBytes, longestRest = 1 << 20, waitLimit * 5 / 6
-	// A relay is stuck if a bid left it stuckAfter ago, and neither that nor a later one has been stored.
-	stuckAfter = 600 * time.Millisecond
+	// unknownBytes is the least that an unfinished upload is taken to bring, since a burst's first bids are far larger than those before.
+	unknownBytes = 1_000_000
+	// A bid counts as in flight for lostAfter. One that has left whole is timed for up to longestFlight.
+	lostAfter, longestFlight = 1500 * time.Millisecond, 6 * time.Second
+	// overduePercent is how much of its delay so far counts for a bid that has yet to be stored.
+	overduePercent = 75
+	// backlogPercent is how much of the whole network's backlog counts, which a region that has launched little would not know of.
+	backlogPercent = 75
+	// A relay is stuck if a bid left it stuckAfter ago, or stuckFactor times the usual delay, and neither that nor a later one has been stored.
+	stuckAfter, stuckFactor = 600 * time.Millisecond, 4
 	// An upload is passed over if it reports no bytes for stall, or is unfinished after uploadHold. Only its
 	// builder says when it ends. Neither is less than the delay, since slow relays make slow uploads too.
 	stall, uploadHold = wantRefresh, 200 * time.Millisecond
@@ -35,38 +41,36 @@ type flight struct {
 	receipts roster.Regions
 	delay    time.Duration
 
-	launchedAt, stallsAt, overdueAt, shippedAt time.Duration
-	// It weighs on the window until the first time, and is forgotten at the second.
-	weighsUntil, lostAt time.Duration
+	launchedAt, stallsAt, overdueAt, shippedAt, lostAt time.Duration
 	// A replaceable bid parks no other. It is proven once it is valid, which the bar does not show.
 	replaceable, proven bool
-	refused             bool
+	// It is passed once it or a better bid is stored.
+	refused, passed bool
 }
 
-// landed reports whether most regions hold a bid, or a better one is stored, or it has been refused.
-func (f *flight) landed() bool { return f.weighsUntil < f.lostAt }
+func (f *flight) shipped() bool { return f.id != auction.Hash{} }
 
-func (f *flight) land(weighsUntil time.Duration) {
-	f.weighsUntil = min(f.weighsUntil, weighsUntil, f.lostAt-1)
-}
-
-// flights is a region's window: the bids that have left it, and that the network has yet to store.
+// flights are the bids that have lately left a region.
 type flights struct {
 	*host.Host
 	gauge
 	room room
-	list []*flight
-	// launchedAt is when the latest bid was granted. No other is before restUntil.
-	launchedAt, restUntil time.Duration
-	// backlog is the network's longest since then.
-	backlog time.Duration
+	// No replaceable bid stands in for another, so no region yields those. Each that launches them shares the network until its time here.
+	sharesUntil  [roster.MaxRegions]time.Duration
+	transferTime func(bytes int) time.Duration
+	list         []*flight
 }
 
 func (fs *flights) launch(from roster.RelayID, key auction.Key, rank auction.Rank) *flight {
-	f := &flight{from: from, key: key, rank: rank, reserved: true, uploading: true, launchedAt: fs.Now, lostAt: fs.Now + fs.flightLimit()}
-	f.stallsAt, f.overdueAt, f.weighsUntil = fs.Now+max(stall, fs.foreseen()), fs.Now+max(uploadHold, fs.foreseen()), f.lostAt
-	fs.list, fs.launchedAt, fs.backlog = append(fs.list, f), fs.Now, 0
+	hold := min(max(uploadHold, fs.foreseen(fs.list).delay(fs.usualBytes)), longestGap)
+	f := &flight{from: from, key: key, rank: rank, reserved: true, uploading: true, launchedAt: fs.Now}
+	f.stallsAt, f.overdueAt, f.lostAt = fs.stallsAt(), fs.Now+hold, fs.Now+max(lostAfter, hold)
+	fs.list = append(fs.list, f)
 	return f
+}
+
+func (fs *flights) stallsAt() time.Duration {
+	return fs.Now + min(max(stall, fs.usual(fs.Now).delay(0)), longestGap)
 }
 
 // correct takes a relay's word for what it has sent.
@@ -87,36 +91,34 @@ func (fs *flights) correct(from roster.RelayID, m *message.Sent) {
 	default:
 		f = fs.launch(from, m.Key, m.Rank)
 	}
-	f.key, f.rank, f.reserved, f.bytes, f.stallsAt = m.Key, m.Rank, false, f.bytes+m.Bytes, fs.Now+max(stall, fs.foreseen())
+	f.key, f.rank, f.reserved, f.bytes, f.stallsAt = m.Key, m.Rank, false, f.bytes+m.Bytes, fs.stallsAt()
+	if fs.onTheWire(f.bytes) > uploadHold {
+		fs.room.fill(fs.Now, fs.SlotDuration)
+	}
 	f.replaceable = f.replaceable || m.Replaceable
 	if m.ID != (auction.Hash{}) && m.ID != f.id {
 		f.id, f.shippedAt = m.ID, fs.Now
-		fs.weigh(f.bytes)
+		fs.timeUpload(fs.Now, fs.Now-f.launchedAt, f.bytes)
 	}
-	if f.uploading = f.uploading && !m.Done && !m.Returned; m.Returned {
-		f.refused = true
-		f.land(0)
-	}
+	f.uploading, f.refused = f.uploading && !m.Done && !m.Returned, f.refused || m.Returned
 }
 
 func (fs *flights) arrived(f *flight) bool { return fs.Roster.MostRegions(f.receipts.Has) }
 
-// held times a receipt, and returns the room of a bid that most regions hold, though it may still be being checked.
-// It weighs for as long again as it was delayed, so that relays which one bid at a time would keep busy have time for headers.
-func (fs *flights) held(write message.Write, region roster.Region) (returned bool) {
+// held times a receipt, and reports whether most regions now hold its bid, though that may still be being checked.
+func (fs *flights) held(write message.Write, region roster.Region) (arrived bool) {
 	for _, f := range fs.list {
 		if f.id != write.ID || f.from != write.Entry || f.receipts.Has(region) || fs.arrived(f) {
 			continue
 		}
 		f.receipts, f.delay = f.receipts.With(region), max(f.delay, fs.Now-f.shippedAt-fs.Peers.RoundTrip(region))
 		if fs.arrived(f) {
-			fs.measure(fs.Now, f.delay, f.bytes, fs.Peers.CoresFull(fs.Now))
-			f.land(fs.Now + fs.stretch(min(f.delay, fs.delay)))
-			fs.room.note(fs.Now, fs.stretch(f.delay), f.bytes, launchBytes+fs.usualBytes > windowAt(fs.delay))
-			returned = true
+			fs.timeCopies(fs.Now, f.delay, f.bytes)
+			fs.room.note(fs.Now, fs.SlotDuration, f.delay, f.bytes)
+			arrived = true
 		}
 	}
-	return returned
+	return arrived
 }
 
 func (fs *flights) proved(valid *auction.Bid) {
@@ -125,27 +127,31 @@ func (fs *flights) proved(valid *auction.Bid) {
 	}
 }
 
-// passed returns the room of the bids that a stored one has reached, so that no lost receipt stalls a region.
+// passed notes the bids that a stored one has reached, so that no lost receipt passes for a queue.
 func (fs *flights) passed(stored *auction.Bid) {
 	for _, f := range fs.list {
 		if f.key == stored.Key && !f.rank.Beats(&stored.Rank) && (stored.Sequence == 0 || f.rank == stored.Rank) {
-			f.land(fs.Now + fs.foreseen())
+			f.passed = true
 		}
 	}
 }
 
-// forget reports whether a flight no longer counts, and learns from one that left whole and never landed.
-func (fs *flights) forget(f *flight) bool {
-	switch {
-	case fs.Now < f.lostAt:
-		return false
-	case f.landed() || f.uploading:
-	case f.bytes > windowBytes && fs.Peers.CoresFull(fs.Now):
-		fs.lost(fs.Now, f.launchedAt)
-	default: // it may have met a fault, which shows only that a wide window is no longer safe
-		fs.delay = max(fs.delay, usualDelay)
-	}
-	return true
+// awaited reports whether a bid has left whole, and nothing has come of it.
+func (fs *flights) awaited(f *flight) bool {
+	return f.shipped() && !f.refused && !f.passed && !fs.arrived(f)
+}
+
+// overdue returns how late an awaited bid is already.
+func (fs *flights) overdue(f *flight) lateness {
+	return latenessOf(fs.Now-f.shippedAt-fs.Peers.MajorityRoundTrip(fs.Now), f.bytes)
+}
+
+// forget drops the flights that no longer count.
+func (fs *flights) forget() {
+	fs.list = slices.DeleteFunc(fs.list, func(f *flight) bool {
+		timing := f.shipped() && !fs.arrived(f) && fs.Now < f.shippedAt+longestFlight
+		return fs.Now >= max(f.lostAt, f.launchedAt+longestGap) && !timing
+	})
 }
 
 // believedUntil returns until when a flight is believed to be on its way from its builder.
@@ -171,55 +177,78 @@ func (fs *flights) onTrial(among []*flight, key auction.Key, rank *auction.Rank)
 	})
 }
 
-// rest spaces the grants of large bids while the network is short of CPU. Its queues must drain, or no relay could serve.
-func (fs *flights) rest() {
-	fs.backlog = max(fs.backlog, fs.Peers.Backlog())
-	bytes := fs.usualBytes
-	if bytes == 0 && slices.ContainsFunc(fs.list, func(f *flight) bool { return f.uploading }) {
-		bytes = restBytes
-	}
-	rest := min(fs.backlog*time.Duration(bytes)/restBytes, longestRest)
-	if fs.restUntil = fs.launchedAt + rest; rest > uploadHold && fs.usualBytes > 0 {
-		fs.room.noneUntil = fs.Now + delayMemory
-	}
-}
-
 // stuck returns the relays whose bids do not land, though no queue explains that.
 func (fs *flights) stuck() (relays []roster.RelayID) {
-	patience := max(stuckAfter, lostFactor*fs.foreseen()) + fs.Peers.Backlog()
+	patience := max(stuckAfter, stuckFactor*fs.usualDelay()) + fs.Peers.Backlog()
 	for _, f := range fs.list {
 		if fs.arrived(f) {
 			relays = slices.DeleteFunc(relays, func(id roster.RelayID) bool { return id == f.from })
-		} else if !f.landed() && f.id != (auction.Hash{}) && fs.Now >= f.shippedAt+patience {
+		} else if fs.awaited(f) && fs.Now >= f.shippedAt+patience {
 			relays = append(relays, f.from)
 		}
 	}
 	return relays
 }
 
-// refresh brings the window up to now.
-func (fs *flights) refresh() {
-	fs.list = slices.DeleteFunc(fs.list, fs.forget)
-	fs.update(fs.Now, fs.Peers.SharedLateness(fs.Now))
-	fs.rest()
-}
+func (fs *flights) usualDelay() time.Duration { return fs.usual(fs.Now).delay(fs.usualBytes) }
 
-// load returns the bytes of some flights, how many are being uploaded, and when either changes by itself.
-func (fs *flights) load(of []*flight) (bytes, uploads int, changesAt time.Duration) {
-	changesAt = host.Forever
-	for _, f := range of {
-		weight, until := f.bytes, f.weighsUntil
-		switch {
-		case fs.Now < f.believedUntil(): // its size is known only at its end
-			weight, until, uploads = max(f.bytes, fs.usualBytes), f.believedUntil(), uploads+1
-		case f.uploading && f.bytes == 0: // it costs the network nothing
-			continue
-		case f.uploading: // no receipt can return its room
-			until = min(until, f.overdueAt)
-		}
-		if fs.Now < until {
-			bytes, changesAt = bytes+launchBytes+weight, min(changesAt, until)
+func (fs *flights) usualGap() time.Duration { return fs.usual(fs.Now).gap(fs.usualBytes) }
+
+// foreseen returns the lateness to expect of some flights. A queue shows first in those that are overdue, unless a later one has
+// got through. They count only in part: a fault makes them overdue for ever, and only a further launch can show that it is over.
+func (fs *flights) foreseen(of []*flight) lateness {
+	l := max(fs.usual(fs.Now), latenessOf(fs.Peers.Backlog()*backlogPercent/100, max(fs.usualBytes, unknownBytes)))
+	for _, f := range slices.Backward(of) {
+		if fs.arrived(f) {
+			break
+		} else if fs.awaited(f) {
+			l = max(l, fs.upload()+fs.overdue(f)*overduePercent/100)
 		}
 	}
-	return bytes, uploads, changesAt
+	return l
+}
+
+// next returns when a launch may follow some flights, or a bid that may be its slot's last.
+func (fs *flights) next(of []*flight) (at, hastened time.Duration) {
+	halves := lateness(2)
+	for _, until := range fs.sharesUntil {
+		halves += lateness(oneIf(fs.Now < until))
+	}
+	foreseen := fs.foreseen(of) * halves / 2
+	for _, f := range of {
+		gap := foreseen.gap(f.bytes)
+		if f.uploading || fs.awaited(f) {
+			gap = max(gap, fs.untried(fs.Now, f.bytes))
+		}
+		switch {
+		case fs.Now < f.believedUntil(): // its size is known only at its end
+			gap = min(max(gap, foreseen.gap(max(fs.usualBytes, unknownBytes))), f.believedUntil()-f.launchedAt)
+		case f.bytes == 0 && !f.shipped(): // it has cost the network nothing
+			continue
+		case f.uploading || f.refused: // its builder could keep that up
+			gap = min(gap, f.overdueAt-f.launchedAt)
+		case fs.arrived(f):
+			gap = min(gap, (fs.upload() + latenessOf(f.delay, f.bytes)).gap(f.bytes))
+		}
+		gap = max(gap, min(fs.onTheWire(f.bytes), longestGap))
+		at, hastened = max(at, f.launchedAt+gap), max(hastened, f.launchedAt+gap/haste)
+	}
+	return at, hastened
+}
+
+// onTheWire returns the least that the interface's stated rate allows for a launch's copies, which is half of what replication expects.
+// That is known at once, where a queue shows only after a round trip.
+func (fs *flights) onTheWire(bytes int) time.Duration {
+	return fs.transferTime(bytes) / 2
+}
+
+// uploads counts the flights that are on their way from their builders, and arranges a tick for when that changes. One
+// that has brought bytes counts though it stalls, since the cause may be a full interface.
+func (fs *flights) uploads(of []*flight) (n int) {
+	for _, f := range of {
+		if !fs.Due(f.believedUntil()) || f.uploading && f.bytes > 0 && !fs.Due(f.overdueAt) {
+			n++
+		}
+	}
+	return n
 }

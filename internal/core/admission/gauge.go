@@ -1,87 +1,112 @@
 package admission
 
 import (
-	"math"
+	"slices"
 	"time"
 )
 
 const (
-	// The window is windowBytes while bids are stored usualDelay later than the links explain, and twice that at half the delay.
-	windowBytes, usualDelay = 1 << 19, 16 * time.Millisecond
-	// With a whole window in flight, grants are windowGap apart.
-	windowGap = 30 * time.Millisecond
-	// The delay counts as leastDelay at least, since an idle network says little of what a busy one can take. Past
-	// mostDelay it counts only while the cores are full. Otherwise the cause is a fault or slow syncs, which fewer bids do not cure.
-	leastDelay, mostDelay, mostDelayWhenFull = usualDelay / 4, 2 * usualDelay, lostAfter
-	// A quick bid shows room for at most bidsShown of its size, so small ones do not open the window to a burst of large ones.
-	bidsShown = 3
-	// A bid counts as in flight for lostFactor times the delay, and for lostAfter at least.
-	lostFactor, lostAfter = 4, 1500 * time.Millisecond
-	// usualLateness is how late a timer fires with cores to spare.
-	// Later ones stretch the delay up to mostStretch.
-	usualLateness, mostStretch = time.Millisecond, 400 * time.Millisecond
-	// delayMemory outlasts the quiet between slots, each of which opens with payloads that no holder has.
-	delayMemory = time.Minute
+	// fixedBytes is what a launch's hops and syncs add to its delay, in bytes of payload.
+	fixedBytes = 400_000
+	// usualDelay is expected of a megabyte until one has been timed, and again after delayMemory.
+	usualDelay, delayMemory = 20 * time.Millisecond, time.Minute
+	// A megabyte's upload counts for slowestUpload at most, since its builder sets its speed.
+	slowestUpload = uploadHold
+	// A launch has gapPercent of its delay to itself. That covers its slowest stage, so a region's launches do not queue behind each other.
+	gapPercent = 75
+	// Small bids say little of large ones, unless a megabyte of those is uploaded in quickUpload.
+	quickUpload = 60 * time.Millisecond
+	// Up to otherWork of a gap that is longer than slowByte for each byte is put down to work that fewer launches would not lessen.
+	slowByte, otherWork = 100 * time.Nanosecond, 50 * time.Millisecond
+	// Nothing that fewer launches could cure makes a byte cost more than slowestByte. longestGap leaves a waiting bid time for its turn.
+	slowestByte, longestGap = 700 * time.Nanosecond, waitLimit * 2 / 3
 )
 
-// gauge sizes a region's window by how much later than the links explain its bids are stored. A queue at any link, core or
-// disk on their way shows there. That is counted from when a bid has left whole, so no builder can add to it by uploading slowly.
+// lateness is how much later than the links explain a launch was stored, scaled to a megabyte.
+// A queue at any link, core or disk on its way shows there.
+type lateness time.Duration
+
+func latenessOf(delay time.Duration, bytes int) lateness {
+	return lateness(float64(max(delay, 0)) * (fixedBytes + 1e6) / float64(fixedBytes+bytes))
+}
+
+// delay returns what to expect for a launch of some size.
+func (l lateness) delay(bytes int) time.Duration {
+	return time.Duration(float64(l) * float64(fixedBytes+bytes) / (fixedBytes + 1e6))
+}
+
+// gap returns how long after such a launch the next may follow.
+func (l lateness) gap(bytes int) time.Duration {
+	gap, weight := l.delay(bytes)*gapPercent/100, time.Duration(launchBytes+bytes)
+	return min(gap, max(weight*slowByte, gap-otherWork), weight*slowestByte, longestGap) //nolint:durationcheck // a weight is a count
+}
+
+// latest has the last three of some timings.
+type latest [3]lateness
+
+// add forgets the others if they were of launches that say little of this one's size.
+func (l *latest) add(timing lateness, untried bool) {
+	if *l = (latest{l[1], l[2], timing}); untried {
+		*l = latest{timing, timing, timing}
+	}
+}
+
+// gauge has the lateness of a region's latest launches, in two parts: until each had left whole, and from then until it was stored.
 type gauge struct {
-	delay, measuredAt time.Duration
-	// lateness is that of this relay's timers, if the load is its cause.
-	lateness time.Duration
-	// A loss was noticed at suspectFrom. Bids that leave from then until suspectUntil show whether that was only a stall.
-	suspectFrom, suspectUntil time.Duration
+	uploads, copies latest
+	// knownUntil is when the copies' timings are too old.
+	knownUntil time.Duration
 	// usualBytes is what the latest bids sent.
 	usualBytes int
+	// A launch of largest bytes was timed at triedAt, and none since has had half as many.
+	largest int
+	triedAt time.Duration
 }
 
-// measure takes a geometric mean, so that a stall is forgotten in as few bids as it took to notice.
-func (g *gauge) measure(now, delay time.Duration, bytes int, coresFull bool) {
-	least := min(max(usualDelay*windowBytes/time.Duration(bidsShown*(launchBytes+bytes)), leastDelay), usualDelay)
-	most := mostDelay
-	if coresFull {
-		most = mostDelayWhenFull
+func (g *gauge) timeUpload(now, took time.Duration, bytes int) {
+	g.usualBytes += (bytes - g.usualBytes) / 4
+	g.uploads.add(latenessOf(took, bytes), bytes > g.tried(now))
+}
+
+func (g *gauge) timeCopies(now, delay time.Duration, bytes int) {
+	if now >= g.knownUntil {
+		g.copies = latest{lateness(usualDelay), lateness(usualDelay), lateness(usualDelay)}
 	}
-	g.delay, g.measuredAt = time.Duration(math.Sqrt(float64(g.delay)*float64(min(max(delay, least), most)))), now
-}
-
-// lost takes a bid that was never stored, while the cores were full, to be in a queue still. The next are then
-// remembered for longer, unless this one may have been lost to one stall with all that were in flight.
-func (g *gauge) lost(now, leftAt time.Duration) {
-	switch {
-	case g.flightLimit() > lostAfter || g.suspectFrom <= leftAt && leftAt < g.suspectUntil:
-		g.delay, g.measuredAt = mostDelayWhenFull, now
-	case leftAt >= g.suspectUntil:
-		g.suspectFrom, g.suspectUntil = now, now+lostAfter
+	g.copies.add(latenessOf(delay, bytes), bytes > g.tried(now))
+	g.knownUntil = now + delayMemory
+	if 2*bytes >= g.largest || now >= g.triedAt+delayMemory {
+		g.largest, g.triedAt = bytes, now
 	}
 }
 
-func (g *gauge) update(now, lateness time.Duration) {
-	g.lateness = lateness
-	if now >= g.measuredAt+delayMemory {
-		g.delay = usualDelay
+// tried returns the size up to which the timings hold.
+func (g *gauge) tried(now time.Duration) int {
+	if now >= g.triedAt+delayMemory {
+		return fixedBytes
 	}
+	return max(2*g.largest, fixedBytes)
 }
 
-func (g *gauge) weigh(bytes int) { g.usualBytes += (bytes - g.usualBytes) / 4 }
-
-// foreseen returns the delay to expect now.
-func (g *gauge) foreseen() time.Duration { return g.stretch(g.delay) }
-
-// stretch allows for cores that have filled since a delay was measured. Receipts tell of a burst only after a round trip, but late timers tell at once.
-func (g *gauge) stretch(delay time.Duration) time.Duration {
-	late := max(float64(g.lateness)/float64(usualLateness), 1)
-	return max(delay, min(time.Duration(float64(delay)*late*late), mostStretch))
+// untried returns how long a launch has to itself if it is larger than that, unless it is stored sooner.
+func (g *gauge) untried(now time.Duration, bytes int) time.Duration {
+	if bytes <= g.tried(now) {
+		return 0
+	}
+	if g.upload() < lateness(quickUpload) {
+		bytes -= max(g.tried(now), unknownBytes)
+	}
+	return min(time.Duration(max(bytes, 0))*slowestByte, longestGap)
 }
 
-func windowAt(delay time.Duration) int { return int(windowBytes * usualDelay / delay) }
+// upload goes by the quickest, so that one slow builder does not slow the others.
+func (g *gauge) upload() lateness { return min(slices.Min(g.uploads[:]), lateness(slowestUpload)) }
 
-// gap returns the time between grants with so many bytes in flight. It grows with their square, so that
-// one large bid holds the next back only a little, while a queue anywhere in the network soon stops them.
-func gap(bytes int, delay time.Duration) time.Duration {
-	windows := float64(bytes) / float64(windowAt(delay))
-	return time.Duration(min(float64(windowGap)*windows*windows, float64(time.Hour)))
+// usual goes by the median of the copies, so that one lost packet leaves no hole among the launches.
+func (g *gauge) usual(now time.Duration) lateness {
+	if now >= g.knownUntil {
+		return g.upload() + lateness(usualDelay)
+	}
+	sorted := g.copies
+	slices.Sort(sorted[:])
+	return g.upload() + sorted[1]
 }
-
-func (g *gauge) flightLimit() time.Duration { return max(lostFactor*g.delay, lostAfter) }

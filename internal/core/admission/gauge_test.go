@@ -7,102 +7,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
-const largeBid, longestFlight = 3_000_000, 6 * time.Second
-
-// lose has large bids go on being lost.
-func (r *relay) lose(late time.Duration, whole bool) {
-	r.loseOnce(late, whole)
-	r.loseOnce(late, whole)
-}
-
-// loseOnce has five large bids leave and never be stored, while timers are so late.
-func (r *relay) loseOnce(late time.Duration, whole bool) {
-	for wei := range uint64(5) {
-		r.hear(1, &message.Sent{Key: onSale, Rank: rank(1+wei, 1), Bytes: largeBid, Done: whole})
-	}
-	r.lateBy(late)
-	r.lateBy(0) // so that only the losses count
-	r.wait(r.scheduler.flightLimit() + ms)
-	r.load()
-}
-
-func (r *relay) lateBy(late time.Duration) {
-	for range 1000 {
-		r.Peers.Woke(r.Now, r.Now-late)
-	}
-}
-
-func (r *relay) waitAfterALargeBid() time.Duration {
-	r.ship(1, 10, largeBid)
-	return r.untilGranted(false)
-}
-
-func TestARegionWhoseLargeBidsAreLostToFullCoresSendsFewer(t *testing.T) {
-	waits := func(late time.Duration, whole bool, since time.Duration) time.Duration {
-		r := newRelay()
-		r.lose(late, whole)
-		r.wait(since)
-		return r.waitAfterALargeBid()
-	}
-	assert.InDelta(t, longestFlight, waits(5*ms, true, 0), float64(ms))
-	assert.Less(t, waits(0, true, 0), lostAfter, "the cores were not the cause")
-	assert.Less(t, waits(5*ms, false, 0), lostAfter, "only a builder says when its upload ends")
-	assert.Less(t, waits(5*ms, true, delayMemory), lostAfter)
-}
-
-func TestAShutWindowLetsNoBidSlipPastAnUploadWhoseBytesAreLate(t *testing.T) {
-	r := newRelay()
-	r.lose(5*ms, true)
-	assert.False(t, r.scheduler.lent)
-	r.hear(1, &message.Sent{Key: onSale, Rank: rank(10, 10)})
-	assert.InDelta(t, mostDelayWhenFull, r.untilGranted(false), float64(ms))
-}
-
-func TestAShutWindowOpensOnceLargeBidsAreStoredQuickly(t *testing.T) {
-	r := newRelay()
-	r.lose(5*ms, true)
-	assert.Equal(t, longestFlight, r.scheduler.flightLimit())
-	for wei := range uint64(5) {
-		r.carry(6+wei, largeBid, 10*ms)
-	}
-	r.ship(1, 20, largeBid)
-	assert.Less(t, r.untilGranted(false), 375*ms)
-}
-
-func TestOneRoundOfLossesShutsAWindowThatIsAlreadyNarrow(t *testing.T) {
-	r := newRelay()
-	r.scheduler.delay, r.scheduler.measuredAt = 400*ms, r.Now
-	r.loseOnce(5*ms, true)
-	assert.Equal(t, longestFlight, r.scheduler.flightLimit())
-}
-
-// A pause loses every bid in flight, and makes timers late.
-func TestOneStallDoesNotShutTheWindow(t *testing.T) {
-	r := newRelay()
-	r.loseOnce(5*ms, true)
-	r.wait(2 * lostAfter)
-	r.loseOnce(5*ms, true)
-	assert.Less(t, r.waitAfterALargeBid(), lostAfter)
-}
-
-func TestBidsThatWaitOnlyForTheirSimulatorDoNotShutTheWindow(t *testing.T) {
-	r := newRelay()
-	r.loseOnce(5*ms, true)
-	id := auction.Hash{1}
-	r.hear(1, &message.Sent{Key: onSale, Rank: rank(9, 1), ID: id, Bytes: largeBid, Done: true})
-	for region := range r.Roster.Regions() {
-		r.scheduler.held(message.Write{ID: id, Entry: 1}, region)
-	}
-	r.lateBy(5 * ms)
-	r.lateBy(0)
-	r.wait(r.scheduler.flightLimit() + ms)
-	r.load()
-	assert.Equal(t, lostAfter, r.scheduler.flightLimit())
-}
+const largeBid = 3_000_000
 
 // carry has a bid leave, and be stored so much later than the links explain.
 func (r *relay) carry(wei uint64, bytes int, delay time.Duration) {
@@ -112,59 +20,126 @@ func (r *relay) carry(wei uint64, bytes int, delay time.Duration) {
 	r.receipt(wei, 1)
 }
 
-func TestTheWindowFollowsTheDelay(t *testing.T) {
-	bytes := largeBid
-	windows := func(upload, delay, late time.Duration) float64 {
-		r := newRelay()
-		for wei := range uint64(12) {
-			r.hear(1, &message.Sent{Key: onSale, Rank: rank(1+wei, byte(1+wei))})
-			r.wait(upload)
-			r.lateBy(late)
-			r.lateBy(0)
-			r.carry(1+wei, bytes, delay)
-		}
-		return float64(windowAt(r.scheduler.foreseen())) / windowBytes
+// after returns a relay that has carried some bids alike.
+func after(bytes int, upload, delay time.Duration) *relay {
+	r := newRelay()
+	for wei := range uint64(24) {
+		r.hear(1, &message.Sent{Key: onSale, Rank: rank(1+wei, byte(1+wei))})
+		r.wait(upload)
+		r.carry(1+wei, bytes, delay)
 	}
-	assert.InEpsilon(t, 2, windows(0, usualDelay/2, 0), 0.01)
-	assert.InEpsilon(t, 2, windows(time.Second, usualDelay/2, 0), 0.01, "a builder's slow upload narrows nothing")
-	assert.InEpsilon(t, 4, windows(0, 0, 0), 0.01)
-	assert.InEpsilon(t, 0.5, windows(0, 10*usualDelay, 0), 0.01, "slow syncs alone")
-	assert.InEpsilon(t, 0.1, windows(0, 10*usualDelay, 5*ms), 0.01)
-	bytes = 1000
-	assert.InEpsilon(t, 1, windows(0, 0, 0), 0.01, "small bids show no room for large ones")
+	return r
 }
 
-func TestLateTimersHoldBidsBackOnlyIfManyVotersHaveFullCores(t *testing.T) {
-	waits := func(late time.Duration, others message.Abilities, rising bool) time.Duration {
-		r := newRelay()
-		for wei := range uint64(8) {
-			r.carry(1+wei, 20_000, 30*ms)
-		}
-		r.wait(lostAfter)
-		r.lateBy(late)
-		r.Peers.Heard(3, &message.State{Asked: r.Stamp(), Presence: slices.Repeat([]message.Presence{{Voters: [7]message.Abilities{others}}}, 3)}, r.Now)
-		r.ship(1, 9, 20_000)
-		return r.untilGranted(rising)
-	}
-	assert.Less(t, waits(usualLateness, message.Full, true), 10*ms)
-	assert.Less(t, waits(8*ms, message.Answers, true), 10*ms, "a noisy host")
-	assert.Greater(t, waits(3*ms, message.Full, true), 400*ms, "full cores")
-	assert.Equal(t, mostStretch/haste, waits(8*ms, message.Full, false), "the last bid of a burst")
+func (r *relay) waitAfter(bytes int) time.Duration {
+	r.ship(1, 50, bytes)
+	return r.untilGranted(true)
 }
 
-func TestGrantsTellOfLargeBidsAndOfQueuesForAMinute(t *testing.T) {
-	told := func(bytes int, delay, since time.Duration) message.Room {
-		r := newRelay()
-		for wei := range uint64(20) {
-			r.carry(1+wei, bytes, delay)
+func TestTheGapFollowsHowLateLaunchesAreStored(t *testing.T) {
+	gap := func(upload, delay time.Duration) time.Duration {
+		return after(1_000_000, upload, delay).scheduler.usualGap()
+	}
+	assert.InEpsilon(t, 30*ms, gap(20*ms, 20*ms), 0.01)
+	assert.InEpsilon(t, 265*ms, gap(20*ms, 400*ms), 0.01, "no core is full, so it is a link or a disk")
+	assert.InEpsilon(t, 115*ms, gap(time.Second, 20*ms), 0.01, "slow uploads hold others back for no longer than one can")
+	assert.InEpsilon(t, 770*ms, gap(20*ms, 1200*ms), 0.01)
+	assert.InEpsilon(t, 30*ms, after(200_000, 0, 80*ms).scheduler.usualGap(), 0.01, "such small bids are not what makes the relays slow")
+	assert.Less(t, after(20_000, 0, time.Second).scheduler.usualGap(), 100*ms, "fewer of such small bids would cure nothing")
+	assert.Less(t, after(8_000_000, 0, 1200*ms).waitAfter(40_000_000), waitLimit)
+}
+
+func TestOneSlowBuilderOrOneLateLaunchLeavesTheGapAsItWas(t *testing.T) {
+	r := after(1_000_000, 20*ms, 20*ms)
+	usual := r.scheduler.usualGap()
+	r.hear(1, &message.Sent{Key: onSale, Rank: rank(30, 30)})
+	r.wait(150 * ms)
+	r.carry(30, 1_000_000, 300*ms)
+	assert.InEpsilon(t, usual, r.scheduler.usualGap(), 0.01)
+	r.carry(31, 1_000_000, 300*ms)
+	assert.Greater(t, r.scheduler.usualGap(), 4*usual)
+}
+
+// The receipts that would tell of a queue are in it.
+func TestLaunchesSlowDownWhileNoneIsStoredAndNeverStop(t *testing.T) {
+	r := after(1_000_000, 0, 40*ms)
+	var waits []time.Duration
+	for from := r.Now; r.Now < from+6*time.Second; {
+		r.ship(2, 30+uint64(len(waits)), 1_000_000)
+		waits = append(waits, r.untilGranted(true))
+	}
+	assert.Less(t, len(waits), 22, "at the first gap there would be 200: %v", waits)
+	assert.Less(t, waits[len(waits)-1], time.Second)
+}
+
+func TestABidIsGrantedSoonAfterAnOverloadHasEnded(t *testing.T) {
+	r := after(largeBid, 0, 10*ms)
+	r.Peers.Heard(3, &message.State{Asked: r.Stamp(), Presence: slices.Repeat([]message.Presence{{Voters: [7]message.Abilities{message.Full}}}, 3)}, r.Now)
+	for _, late := range []time.Duration{20 * ms, 0} {
+		for range 1000 {
+			r.Peers.Woke(r.Now, r.Now-late)
 		}
+		r.step(r.Tick)
+	}
+	assert.Zero(t, r.untilGranted(false), "every core is idle again")
+
+	r = after(largeBid, 0, 1200*ms)
+	assert.Zero(t, r.untilGranted(false), "the last large bid has been stored")
+	r.hear(2, &message.Sent{Key: onSale, Returned: true})
+	r.carry(30, 20_000, 5*ms)
+	r.carry(31, 20_000, 5*ms)
+	assert.Less(t, r.waitAfter(1_000_000), 20*ms, "two prompt launches are enough")
+}
+
+func TestAnOldOverloadIsForgotten(t *testing.T) {
+	r := after(largeBid, 0, 1200*ms)
+	r.wait(delayMemory)
+	assert.InDelta(t, untimed(unknownBytes), r.waitAfter(unknownBytes), float64(ms))
+}
+
+func TestBidsThatWaitOnlyForTheirSimulatorOrTheirBuilderSlowNothing(t *testing.T) {
+	r := after(largeBid, 0, 20*ms)
+	usual := r.scheduler.usualGap()
+	for wei := range uint64(3) {
+		r.carry(30+wei, largeBid, 20*ms)
+		r.hear(2, &message.Sent{Key: onSale, Rank: rank(40+wei, 1), Bytes: largeBid})
+	}
+	r.wait(2 * lostAfter)
+	assert.Zero(t, r.next())
+	assert.InEpsilon(t, usual, r.scheduler.usualGap(), 0.01)
+}
+
+func TestGrantsTellOfQueuesUntilTheNextBurst(t *testing.T) {
+	crowded := func(bytes int, delay, since time.Duration) bool {
+		r := after(bytes, 0, delay)
 		r.wait(since)
 		r.want(2, 50)
-		return r.sent[len(r.sent)-1].Message.(*message.Grant).Room
+		return r.sent[len(r.sent)-1].Message.(*message.Grant).Pace.Crowded
 	}
-	assert.Equal(t, message.Ample, told(100_000, 10*ms, lostAfter))
-	assert.Equal(t, message.Scarce, told(largeBid, 10*ms, lostAfter))
-	assert.Equal(t, message.NoRoom, told(100_000, 50*ms, lostAfter))
-	assert.Equal(t, message.Ample, told(10_000, 200*ms, lostAfter), "only a fault delays such small bids")
-	assert.Equal(t, message.Ample, told(largeBid, 50*ms, delayMemory))
+	assert.False(t, crowded(100_000, 10*ms, lostAfter))
+	assert.False(t, crowded(largeBid, 50*ms, lostAfter))
+	assert.True(t, crowded(1_000_000, 100*ms, 12*time.Second))
+	assert.False(t, crowded(10_000, 200*ms, lostAfter), "only a fault delays such small bids")
+	assert.False(t, crowded(1_000_000, 100*ms, 16*time.Second))
+}
+
+func TestASlowInterfaceHoldsTheNextLaunchBackBeforeAnyHasBeenTimed(t *testing.T) {
+	r := newRelay()
+	r.byteTime = 160 * time.Nanosecond
+	r.hear(1, &message.Sent{Key: onSale, Rank: rank(1, 1), Bytes: 4_000_000})
+	assert.InDelta(t, 320*ms, r.untilGranted(true), float64(ms), "its builder has stalled, but two copies have yet to leave")
+	assert.True(t, r.scheduler.pace().Crowded)
+}
+
+func TestALaunchFarLargerThanAnyThatWasTimedHasTheRegionToItself(t *testing.T) {
+	waits := func(timed, bytes int, upload time.Duration) time.Duration {
+		r := after(timed, ms, 5*ms)
+		r.hear(1, &message.Sent{Key: onSale, Rank: rank(50, 50)})
+		r.wait(upload)
+		return upload + r.waitAfter(bytes)
+	}
+	assert.Less(t, waits(largeBid, largeBid, 60*ms), 70*ms)
+	assert.Greater(t, waits(20_000, largeBid, 60*ms), 600*ms)
+	assert.Less(t, waits(20_000, unknownBytes, 20*ms), 50*ms, "a quick upload shows room for a megabyte")
+	assert.Greater(t, waits(20_000, unknownBytes, 100*ms), 600*ms)
 }

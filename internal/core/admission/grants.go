@@ -54,6 +54,7 @@ func (a *Admission) advance(q *queue) {
 		a.giveTurns()
 		a.WakeAt(a.Now + wantRefresh) // the bid that holds the others back may fail
 	}
+	a.tellOfLull(q)
 	best := a.contender(q)
 	if best == nil {
 		q.unansweredSince = host.Forever
@@ -74,7 +75,7 @@ func (a *Admission) advance(q *queue) {
 	}
 	if a.Due(q.wantedAt + spacing) {
 		q.wanted, q.wantedAt = best, a.Now
-		a.tellScheduler(&message.Want{Key: q.key, Rank: best.Rank, Valid: best.upload != nil, Probe: silence > probeAfter, Urgent: q.urgent})
+		a.tellScheduler(&message.Want{Key: q.key, Rank: best.Rank, Valid: best.upload != nil, Probe: silence > probeAfter, Urgent: q.urgent, Replaceable: best.Sequence != 0})
 	}
 }
 
@@ -89,7 +90,7 @@ func (a *Admission) schedulerID() roster.RelayID {
 }
 
 func (a *Admission) onGrant(m *message.Grant) {
-	a.strangersDisk.paidAt = max(a.strangersDisk.paidAt, a.Now+m.StrangersOwe)
+	a.strangersDisk.paidAt, a.pace = max(a.strangersDisk.paidAt, a.Now+m.StrangersOwe), m.Pace
 	q := a.queueFor(m.Key)
 	if q == nil {
 		return

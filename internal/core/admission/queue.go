@@ -46,7 +46,7 @@ type waiting struct {
 	upload         *replication.Upload
 	// aside is set while its slowness alone makes its key a suspect.
 	aside bool
-	// launched is set while the region's window has its bytes, which go to these holders.
+	// launched is set while the scheduler counts its bytes, which go to these holders.
 	launched bool
 	holders  placement.Placement
 	// staged is the bid, if they were sent it before its checks had ended. It may be pledged.
@@ -90,6 +90,7 @@ type queue struct {
 	// A firm offer has wanted a grant since firmSince. urgent says whether the last contender was.
 	firmSince time.Duration
 	urgent    bool
+	stream    stream
 
 	// wanted is the offer that the scheduler was last told of.
 	wanted   *waiting

@@ -1,34 +1,20 @@
 package admission
 
-import (
-	"time"
+import "time"
 
-	"github.com/tollgate-relay/tollgate/internal/core/message"
-)
+// Further copies cost too much once bids are delayed, on average, by queueingDelay more than byteDelay for each byte. See journal/one-controller.md.
+const queueingDelay, byteDelay = 25 * time.Millisecond, 25 * time.Nanosecond
 
-// Spare copies cost too much once bids are delayed, on average, by queueingDelay more than byteDelay for each byte. See journal/spare-region.md.
-const queueingDelay, byteDelay = 9 * time.Millisecond, 25 * time.Nanosecond
+// room judges whether a region can afford more copies than a bid needs. It is slow to say yes again, since a holder that came and went would need every piece anew.
+type room struct{ meanDelay, noneUntil time.Duration }
 
-// room judges whether a region can afford spare copies. It is slow to say yes again, since a holder that came and went would need every piece anew.
-type room struct{ meanDelay, scarceUntil, noneUntil time.Duration }
-
-func (r *room) note(now, delay time.Duration, bytes int, large bool) {
+func (r *room) note(now, slot, delay time.Duration, bytes int) {
 	// A small bid that is very late has met a fault, which is what spares are for.
 	usual := time.Duration(bytes) * byteDelay
 	if r.meanDelay += (min(delay-usual, 3*queueingDelay, 8*usual) - r.meanDelay) / 16; r.meanDelay > queueingDelay {
-		r.noneUntil = now + delayMemory
-	}
-	if large {
-		r.scarceUntil = now + delayMemory
+		r.fill(now, slot)
 	}
 }
 
-func (r *room) at(now time.Duration) message.Room {
-	switch {
-	case now < r.noneUntil:
-		return message.NoRoom
-	case now < r.scarceUntil:
-		return message.Scarce
-	}
-	return message.Ample
-}
+// fill lasts until the next slot's burst is over.
+func (r *room) fill(now, slot time.Duration) { r.noneUntil = now + slot*5/4 }

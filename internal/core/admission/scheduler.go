@@ -15,12 +15,10 @@ const (
 	wantLife = 3 * wantRefresh
 	// maxUnproven is how many of a builder's bids may have had a grant, at all the region's relays, and not yet be known to be valid.
 	// A large one holds the others back for longer, so it counts as several.
-	maxUnproven = 6
-	// maxBorrowers bounds the bids that can start unasked at once, whatever the region's size.
-	maxBorrowers = 8
+	maxUnproven, unprovenBytes = 6, 1 << 19
 	// maxUploads lets a better bid overtake an upload. More would only share the same cores.
 	maxUploads = 2
-	// haste is how many times sooner a bid is granted if nothing tops it meanwhile.
+	// haste is how many times sooner a bid is granted if it may be its slot's last.
 	haste = 4
 )
 
@@ -29,6 +27,8 @@ type want struct {
 	from host.Route
 	// at is when it was last heard, and since when it was first.
 	at, since time.Duration
+	// last is set if the offers have stopped since.
+	last bool
 }
 
 func (w *want) precedes(other *want) bool {
@@ -43,11 +43,14 @@ type scheduler struct {
 	strangersDisk *meter
 	// wants has the auction that has waited longest first.
 	wants []want
-	// borrowers are the relays that sent the latest bids, and lent says whether they may send the next unasked.
-	borrowers []roster.RelayID
-	lent      bool
-	// inUse is set if a relay has reported to this scheduler since its last loan. One that has been replaced sees an empty window, and must not go on lending it.
+	// borrower sent the latest bid, and lent says whether it may send the next unasked. More would all launch as a burst opens.
+	borrower roster.RelayID
+	lent     bool
+	// inUse is set if a relay has reported to this scheduler since its last loan. One that has been replaced sees no flights, and must not go on lending.
 	inUse bool
+	race  race
+	// floor is that of this region's latest launch.
+	floor time.Duration
 }
 
 func (s *scheduler) onWant(from host.Route, m *message.Want) {
@@ -65,6 +68,9 @@ func (s *scheduler) onWant(from host.Route, m *message.Want) {
 	default:
 		s.wants[at] = latest
 	}
+	if !m.Replaceable {
+		s.climb(m.Key, &m.Rank)
+	}
 	if m.Probe {
 		s.answer(latest, message.Grant{})
 	}
@@ -72,14 +78,18 @@ func (s *scheduler) onWant(from host.Route, m *message.Want) {
 }
 
 func (s *scheduler) answer(to want, grant message.Grant) {
-	grant.Key, grant.StrangersOwe, grant.Room = to.Key, s.strangersDisk.owed(s.Now), s.room.at(s.Now)
+	grant.Key, grant.StrangersOwe, grant.Pace = to.Key, s.strangersDisk.owed(s.Now), s.pace()
 	s.Send(to.from, &grant)
+}
+
+func (s *scheduler) pace() message.Pace {
+	return message.Pace{Gap: s.usualGap(), Crowded: s.Now < s.room.noneUntil}
 }
 
 func (s *scheduler) unproven(builder auction.PublicKey) (bids int) {
 	for _, f := range s.list {
 		if f.rank.Builder == builder && s.Now < f.lostAt && !f.proven && f.rank.Beats(s.bar(f.key)) {
-			bids += 1 + f.bytes/windowBytes
+			bids += 1 + f.bytes/unprovenBytes
 		}
 	}
 	return bids
@@ -87,10 +97,14 @@ func (s *scheduler) unproven(builder auction.PublicKey) (bids int) {
 
 func (s *scheduler) onSent(from host.Route, m *message.Sent) {
 	s.correct(from.Peer, m)
+	if m.Starts() && !m.Replaceable {
+		s.climb(m.Key, &m.Rank)
+	}
 	s.inUse = true
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return w.from.Peer == from.Peer && w.Rank == m.Rank })
-	if !slices.Contains(s.borrowers, from.Peer) {
-		s.borrowers = append(s.borrowers[max(len(s.borrowers)+1-maxBorrowers, 0):], from.Peer)
+	if from.Peer != s.borrower {
+		s.lend(false)
+		s.borrower = from.Peer
 	}
 	s.grant()
 }
@@ -105,18 +119,14 @@ func (s *scheduler) onReceipt(m *message.Receipt) {
 // little is in flight, it lends the next grant ahead, so that a bid in a quiet auction waits for no round trip.
 func (s *scheduler) grant() {
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return s.Now-w.at > wantLife || s.bar(w.Key).Beats(&w.Rank) })
-	s.refresh()
-	bytes, uploads, changesAt := s.load(s.list)
-	s.WakeAt(changesAt)
-	calm := len(s.wants) == 0 && uploads == 0 && s.Due(s.restUntil) && bytes+max(s.usualBytes, launchBytes) <= windowAt(s.foreseen())
-	if calm != s.lent && (s.inUse || !calm) {
-		s.lent, s.inUse = calm, s.inUse && !calm
-		s.Broadcast(s.borrowers, &message.Loan{Open: calm, Room: s.room.at(s.Now)})
-	}
+	s.forget()
+	next, _ := s.next(s.list)
+	calm := s.uploads(s.list) == 0 && len(s.wants) == 0 && s.reached(max(next, s.betEnds()))
+	s.lend(calm)
 	if s.grantAmong(s.wants, s.list) {
 		return
 	}
-	// A stuck relay's bids fill the window only for those that are stuck.
+	// A stuck relay's bids hold back only those that are stuck.
 	if stuck := s.stuck(); len(stuck) > 0 {
 		s.grantAmong(
 			slices.DeleteFunc(slices.Clone(s.wants), func(w want) bool { return slices.Contains(stuck, w.from.Peer) }),
@@ -124,13 +134,29 @@ func (s *scheduler) grant() {
 	}
 }
 
+func (s *scheduler) lend(open bool) {
+	if open != s.lent && (s.inUse || !open) {
+		s.lent, s.inUse = open, s.inUse && !open
+		s.Send(host.Direct(s.borrower), &message.Loan{Open: open, Pace: s.pace()})
+	}
+}
+
+// reached is Due for a time that recedes while a flight is overdue, and would otherwise be closed in on by ever shorter waits.
+func (s *scheduler) reached(at time.Duration) bool {
+	return s.Now >= at || s.Due(max(at, s.Now+time.Millisecond))
+}
+
 // grantAmong grants the best of some wants, if some flights leave room for it.
 func (s *scheduler) grantAmong(wants []want, inFlight []*flight) (granted bool) {
-	bytes, uploads, _ := s.load(inFlight)
 	best, found := s.best(wants, inFlight)
-	// Waiting is for choosing among bids that top each other, so one that stays on top waits less.
-	onTop := max(best.since, s.launchedAt) + max(gap(bytes, s.delay), s.foreseen())/haste
-	if !found || uploads >= maxUploads || !s.Due(max(min(s.launchedAt+gap(bytes, s.foreseen()), onTop), s.restUntil)) {
+	if !found || s.uploads(inFlight) >= maxUploads {
+		return false
+	}
+	next, hastened := s.next(inFlight)
+	if next = max(next, s.yieldsUntil(&best)); best.last {
+		next = hastened
+	}
+	if !s.reached(next) {
 		return false
 	}
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return w.Key == best.Key && w.from.Peer == best.from.Peer })
@@ -152,7 +178,7 @@ func (s *scheduler) best(wants []want, inFlight []*flight) (best want, found boo
 	return best, found
 }
 
-// awaitsVerdict keeps the window from a bid that is about to be outbid. Its own wait has a limit too, or blocks that hang could hold it in turn.
+// awaitsVerdict keeps a grant from a bid that is about to be outbid. Its own wait has a limit too, or blocks that hang could hold it in turn.
 func (s *scheduler) awaitsVerdict(w *want, inFlight []*flight) bool {
 	return s.Now < w.since+uploadHold && s.onTrial(inFlight, w.Key, &w.Rank)
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -58,11 +59,15 @@ func (r *relay) untilGranted(rising bool) (waited time.Duration) {
 	}
 }
 
-func (r *relay) load() int {
-	r.scheduler.refresh()
-	bytes, _, _ := r.scheduler.load(r.scheduler.list)
-	return bytes
+// next returns how long it is until the scheduler's flights let another follow.
+func (r *relay) next() time.Duration {
+	r.scheduler.forget()
+	at, _ := r.scheduler.next(r.scheduler.list)
+	return max(at-r.Now, 0)
 }
+
+// untimed is the gap after a launch, until one has been timed.
+func untimed(bytes int) time.Duration { return lateness(usualDelay).gap(bytes) }
 
 func TestTheFirstBidGoesAtOnceAndThenTheBest(t *testing.T) {
 	r := newRelay()
@@ -71,13 +76,13 @@ func TestTheFirstBidGoesAtOnceAndThenTheBest(t *testing.T) {
 	r.want(1, 6)
 	r.want(2, 9)
 	r.ship(1, 5, 0)
-	r.wait(gap(launchBytes, usualDelay))
+	r.wait(untimed(0))
 	assert.Equal(t, []roster.RelayID{2}, r.granted())
 }
 
 func TestAnAuctionWithHighBidsDoesNotStarveAnother(t *testing.T) {
 	r := newRelay()
-	r.scheduler.usualBytes = 4 * windowBytes
+	r.scheduler.usualBytes = 2 * largeBid
 	r.want(1, 100)
 	r.want(1, 101)
 	r.hear(2, &message.Want{Key: auction.Key{Slot: 2}, Rank: rank(5, 1)})
@@ -89,7 +94,7 @@ func TestAnAuctionWithHighBidsDoesNotStarveAnother(t *testing.T) {
 
 func TestAuctionsTakeTurnsThoughOneHasManyRelaysWaiting(t *testing.T) {
 	r := newRelay()
-	r.scheduler.usualBytes = 4 * windowBytes
+	r.scheduler.usualBytes = 2 * largeBid
 	r.want(1, 100)
 	r.want(1, 101)
 	r.want(3, 102)
@@ -100,26 +105,27 @@ func TestAuctionsTakeTurnsThoughOneHasManyRelaysWaiting(t *testing.T) {
 
 func TestBeatenAndSilentWantsAreDropped(t *testing.T) {
 	r := newRelay()
-	r.ship(1, 1, 8*windowBytes)
+	r.ship(1, 1, 10*largeBid)
 	r.want(1, 9)
 	r.wait(wantLife + ms)
 	r.bar = rank(6, 6)
 	r.want(2, 5)
-	r.store(1)
+	r.wait(longestGap)
 	assert.Empty(t, r.granted())
 }
 
-func TestALargeUploadFillsTheWindowAsItsBytesLeave(t *testing.T) {
+func TestALargeUploadWidensTheGapAsItsBytesLeave(t *testing.T) {
 	r := newRelay()
 	r.want(1, 1)
 	r.granted()
-	for n := range uint64(40) { // 10 MB in 160 ms
-		r.hear(1, &message.Sent{Key: onSale, Rank: rank(1, 1), Bytes: 250_000})
+	for n := range uint64(20) { // 10 MB in 80 ms
+		r.hear(1, &message.Sent{Key: onSale, Rank: rank(1, 1), Bytes: 500_000})
 		r.want(2, 2+n)
 		r.wait(4 * ms)
 	}
-	assert.Len(t, r.granted(), 1, "one bid overtook it while it seemed small")
-	assert.Equal(t, 10_000_000+launchBytes, r.load())
+	assert.Empty(t, r.granted())
+	r.ship(1, 1, 0)
+	assert.Greater(t, r.next(), 20*ms)
 }
 
 func TestAnUploadHoldsBackWorseBidsUntilItStallsAndBetterOnesOnlyByItsWeight(t *testing.T) {
@@ -131,8 +137,8 @@ func TestAnUploadHoldsBackWorseBidsUntilItStallsAndBetterOnesOnlyByItsWeight(t *
 		return r.untilGranted(true)
 	}
 	assert.Equal(t, stall, waits(900, 0))
-	assert.Less(t, waits(1, 0), 5*ms)
-	assert.Equal(t, stall, waits(1, 4*windowBytes), "it is taken to be of the usual size")
+	assert.InDelta(t, untimed(unknownBytes), waits(1, 0), float64(ms))
+	assert.Equal(t, stall, waits(1, 2*largeBid), "it is taken to be of the usual size")
 }
 
 func TestABidWaitsForTheVerdictOnABetterOneButNotForLong(t *testing.T) {
@@ -166,42 +172,40 @@ func TestAThirdUploadWaitsForOneOfTwo(t *testing.T) {
 	assert.Equal(t, stall, r.untilGranted(true))
 }
 
-func TestTheMoreIsInFlightTheLongerABidWaitsUnlessItStaysOnTop(t *testing.T) {
-	waits := func(windows int, rising bool) time.Duration {
+func TestTheLargerALaunchTheLongerTheNextWaits(t *testing.T) {
+	waits := func(bytes int) time.Duration {
 		r := newRelay()
-		r.ship(2, 1, windows*windowBytes-launchBytes)
-		return r.untilGranted(rising)
+		r.scheduler.largest, r.scheduler.triedAt = bytes, r.Now
+		r.ship(2, 1, bytes)
+		return r.untilGranted(true)
 	}
-	assert.Equal(t, windowGap, waits(1, true))
-	assert.Equal(t, 4*windowGap, waits(2, true))
-	assert.Equal(t, 4*windowGap/haste, waits(2, false))
-	assert.Equal(t, lostAfter, waits(20, true), "a bid that never lands is given up")
+	assert.InDelta(t, 15*ms, waits(1_000_000), float64(ms))
+	assert.InDelta(t, 5*ms, waits(50_000), float64(ms))
+	assert.InDelta(t, 90*ms, waits(8_000_000), float64(ms))
 }
 
-func TestRoomComesBackByReceiptsOrElseByTheRegister(t *testing.T) {
+func TestALaunchIsAwaitedUntilItsOwnReceiptsComeOrABetterBidIsStored(t *testing.T) {
 	r := newRelay()
-	r.ship(1, 1, windowBytes)
+	awaited := func() bool { return slices.ContainsFunc(r.scheduler.list, r.scheduler.awaited) }
+	r.ship(1, 1, largeBid)
 	r.receipt(1, 0)
 	r.receipt(1, 0)
 	r.hear(3, &message.Receipt{Write: message.Write{ID: auction.Hash{1}, Entry: 4}, Receipt: register.Receipt{Region: 1}})
-	require.Positive(t, r.load(), "another entry relay's copy says nothing of this one's")
+	require.True(t, awaited(), "another entry relay's copy says nothing of this one's")
 	r.receipt(1, 1)
-	assert.Zero(t, r.load(), "it may still be being simulated")
+	assert.False(t, awaited(), "it may still be being simulated")
 
-	r.ship(1, 2, windowBytes)
-	r.ship(1, 3, windowBytes)
+	r.ship(1, 2, largeBid)
+	r.ship(1, 3, largeBid)
 	r.store(3)
-	r.wait(r.scheduler.delay - 1)
-	assert.Positive(t, r.load())
-	r.wait(1)
-	assert.Zero(t, r.load(), "though every receipt was lost")
+	assert.False(t, awaited(), "though every receipt was lost")
 }
 
 func TestAGrantIsLentOnlyWhileTheRegionIsCalm(t *testing.T) {
 	r := newRelay()
 	lent := func() (open bool) {
 		for _, send := range r.sent {
-			if loan, ok := send.Message.(*message.Loan); ok && send.To[0] == 1 {
+			if loan, ok := send.Message.(*message.Loan); ok {
 				open = loan.Open
 			}
 		}
@@ -209,20 +213,21 @@ func TestAGrantIsLentOnlyWhileTheRegionIsCalm(t *testing.T) {
 	}
 	r.want(1, 1)
 	r.ship(1, 1, 1000)
+	r.wait(untimed(1000))
 	assert.True(t, lent())
 	r.want(2, 2)
 	assert.False(t, lent())
 	r.wait(stall / 2)
-	r.ship(2, 2, windowBytes)
+	r.ship(2, 2, largeBid)
 	assert.False(t, lent())
 	r.store(2)
-	r.wait(usualDelay)
+	r.wait(untimed(largeBid))
 	assert.True(t, lent())
 }
 
 func TestALoanLetsOneBidLeaveWithNoWordFromTheScheduler(t *testing.T) {
 	r := newRelay()
-	r.ship(1, 1, 8*windowBytes)
+	r.ship(1, 1, 10*largeBid)
 	r.hear(1, &message.Loan{Open: true})
 	first := r.offer(listed(1), 2)
 	r.offer(listed(2), 3)
@@ -238,21 +243,22 @@ func TestOneBuilderCannotHaveEveryGrantByUsingEveryRelay(t *testing.T) {
 	}
 	last := r.sent[len(r.sent)-1].Message
 	assert.Len(t, r.granted(), maxUnproven)
-	assert.Equal(t, &message.Grant{Key: onSale, Doubted: &auction.PublicKey{7}}, last)
+	assert.Equal(t, &message.Grant{Key: onSale, Doubted: &auction.PublicKey{7}, Pace: r.scheduler.pace()}, last)
 }
 
 func TestAWithheldUploadStopsWeighing(t *testing.T) {
 	r := newRelay()
+	r.scheduler.usualBytes = 2 * largeBid
 	r.hear(1, &message.Sent{Key: onSale, Rank: rank(1, 1)})
-	require.Equal(t, launchBytes, r.load())
+	require.Positive(t, r.next())
 	r.wait(stall)
-	assert.Zero(t, r.load())
-	r.hear(1, &message.Sent{Key: onSale, Rank: rank(1, 1), Bytes: 5})
-	assert.Equal(t, launchBytes+5, r.load())
+	assert.Zero(t, r.next())
+	r.hear(1, &message.Sent{Key: onSale, Rank: rank(1, 1), Bytes: 4 * largeBid})
+	assert.Positive(t, r.next())
 }
 
 func TestAnUploadThatDoesNotEndHoldsTheRegionOnlyBriefly(t *testing.T) {
-	for name, c := range map[string]struct{ first, then int }{"it breaks off": {8_400_000, 0}, "it trickles": {0, 256 << 10}} {
+	for name, c := range map[string]struct{ first, then int }{"it breaks off": {20_000_000, 0}, "it trickles": {0, 256 << 10}} {
 		t.Run(name, func(t *testing.T) {
 			r := newRelay()
 			r.hear(1, &message.Sent{Key: onSale, Rank: rank(900, 1), Bytes: c.first})
@@ -265,8 +271,8 @@ func TestAnUploadThatDoesNotEndHoldsTheRegionOnlyBriefly(t *testing.T) {
 			}
 			assert.Equal(t, uploadHold, r.Now-start)
 
-			r.hear(1, &message.Sent{Key: onSale, Rank: rank(900, 1), Done: true})
-			assert.Greater(t, r.load(), 4*windowBytes, "once it has ended it weighs until it is stored")
+			r.hear(1, &message.Sent{Key: onSale, Rank: rank(900, 1), ID: auction.Hash{1}, Done: true})
+			assert.Greater(t, r.next(), time.Second, "once it has ended it counts until it is stored")
 		})
 	}
 }

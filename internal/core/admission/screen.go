@@ -81,6 +81,7 @@ func (a *Admission) take(offer Offer, arrived time.Duration) {
 		a.refuse(queueFull, lowest)
 	}
 	if q != nil {
+		q.stream.add(a.Now, a.silence())
 		a.advance(q)
 	}
 }

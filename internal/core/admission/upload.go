@@ -32,7 +32,7 @@ type Validate struct {
 	Holders placement.Placement
 }
 
-// useGrant sends a contender on its way, and reports whether that took room in the region's window.
+// useGrant sends a contender on its way, and reports whether that was a launch.
 // Only a member's bytes leave unchecked. For any other sender a grant shows that the bid is worth checking.
 func (a *Admission) useGrant(w *waiting) (launched bool) {
 	if a.remove(w); w.Sequence == 0 {
@@ -232,6 +232,7 @@ func (a *Admission) replicate(w *waiting) {
 	a.count(w.account, -1)
 	a.overtake(w.upload.Bid)
 	a.config.Lanes.Valid(w.upload.Bid)
+	a.watch(w.upload.Bid.StepID(), a.Self.ID)
 	a.config.Replicator.Start(w.Request, *w.upload, w.holders)
 }
 

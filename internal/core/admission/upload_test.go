@@ -70,7 +70,7 @@ func TestABuildersBeatenPledgesHoldItsNextBidBackAtNoRelay(t *testing.T) {
 func TestAStrangersBidIsNotStoredOnALoan(t *testing.T) {
 	r := newRelay()
 	request := r.offer(unlisted("a", 1), 1)
-	r.ship(1, 9, 8*windowBytes)
+	r.ship(1, 9, 8*unprovenBytes)
 	r.hear(1, &message.Loan{Open: true})
 	r.finish(request, nil)
 	r.hear(1, &message.Grant{Key: onSale, Granted: true, StrangersOwe: 2 * strangersAhead})
@@ -81,7 +81,7 @@ func TestALargeHeaderWeighsOnceForEachVoter(t *testing.T) {
 	const deposits = 250_000
 	r := newRelay()
 	r.step(func() { r.Shipped(&auction.Bid{Key: onSale, Header: make([]byte, usualHeaderBytes+deposits)}, 0) })
-	assert.Equal(t, launchBytes+5*deposits, r.load())
+	assert.Equal(t, 5*deposits, r.scheduler.list[0].bytes)
 }
 
 func TestBidsThatWaitToBeOutbidCostTheirSenderNothing(t *testing.T) {

@@ -29,18 +29,22 @@ func rank(wei uint64, builder byte) auction.Rank {
 // relay is admission with a healthy network around it. It is its own scheduler.
 type relay struct {
 	*Admission
-	bar             auction.Rank
-	staleBy         time.Duration
-	offered         []Offer
-	refusals        map[host.RequestID]auction.Code
-	jobs            []Validate
-	sent            []host.Send
-	staged, started []auction.Rank
+	bar               auction.Rank
+	staleBy, byteTime time.Duration
+	offered           []Offer
+	refusals          map[host.RequestID]auction.Code
+	jobs              []Validate
+	sent              []host.Send
+	staged, started   []auction.Rank
 }
 
 func newRelay() *relay {
+	return newRelayOf(host.New(rostertest.Voters(3, 1, 1), 0, 12*time.Second, 1, start))
+}
+
+func newRelayOf(h *host.Host) *relay {
 	r := &relay{bar: auction.LowestRank, refusals: map[host.RequestID]auction.Code{}}
-	h, never := host.New(rostertest.Voters(3, 1, 1), 0, 12*time.Second, 1, start), func(auction.Slot) bool { return false }
+	never := func(auction.Slot) bool { return false }
 	r.Admission = New(h, Config{Window: window.New(h, func() {}), Gossip: r, Replicator: r, Foreign: never, Claimed: func(auction.Key) bool { return false }})
 	r.config.Window.Open(auction.Opening{Key: onSale})
 	return r
@@ -67,6 +71,8 @@ func (*relay) WhyStale() *auction.Refusal                { return auction.NoMajo
 func (r *relay) Bar(auction.Key) *auction.Rank           { return &r.bar }
 func (*relay) Choose(auction.Slot) placement.Placement   { return placement.At(0) }
 func (*relay) Striped(holders placement.Placement) bool  { return holders != nil }
+
+func (r *relay) TransferTime(bytes int) time.Duration { return time.Duration(bytes) * r.byteTime }
 
 func (r *relay) Stage(upload replication.Upload, _ placement.Placement) {
 	r.staged = append(r.staged, upload.Bid.Rank)

@@ -87,7 +87,7 @@ func (d *Deliverer) patience(holder host.Route) time.Duration {
 }
 
 // queued is how long a payload may wait for cores. It has one hop to make, and goes ahead of bids.
-func (d *Deliverer) queued() time.Duration { return d.Peers.Backlog() / 4 }
+func (d *Deliverer) queued() time.Duration { return d.Peers.CoresBacklog() / 4 }
 
 // fetchAgain is for a block whose payload has not stayed in memory while it waited.
 func (d *Deliverer) fetchAgain(root auction.Hash) {

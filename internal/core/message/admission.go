@@ -6,7 +6,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-var _ = kinds.Add(&Want{}, &Grant{}, &Loan{}, &Sent{})
+var _ = kinds.Add(&Want{}, &Grant{}, &Loan{}, &Sent{}, &Lull{})
 
 // Want tells the region's scheduler of the best bid waiting at the sender.
 type Want struct {
@@ -18,7 +18,12 @@ type Want struct {
 	Probe bool
 	// Urgent puts the bid before better ones, which may yet be lowered.
 	Urgent bool
+	// Replaceable is set for a bid that is not firm.
+	Replaceable bool
 }
+
+// Lull tells the scheduler that a stream of offers to the sender has stopped.
+type Lull struct{ Key auction.Key }
 
 // Grant answers a Want. If granted, it lets the receiver send its best waiting
 // bid. If not, it shows that the scheduler is alive and worth waiting for.
@@ -29,25 +34,21 @@ type Grant struct {
 	Doubted *auction.PublicKey
 	// StrangersOwe is how far unlisted builders are ahead of their share of the disks.
 	StrangersOwe time.Duration
-	Room         Room
+	Pace         Pace
 }
 
-// Room is a scheduler's word on how much more than its region's bids the network could carry.
-type Room uint8
-
-// From the most to the least.
-const (
-	Ample Room = iota
-	// Scarce says that the usual bid has lately been larger than the window.
-	Scarce
-	// NoRoom says that bids have lately queued.
-	NoRoom
-)
+// Pace is a scheduler's word on what the network can carry.
+type Pace struct {
+	// Gap is the time between grants for bids of the usual size.
+	Gap time.Duration
+	// Crowded says that bids have lately queued, so that each should go to no more regions than it needs.
+	Crowded bool
+}
 
 // Loan says whether the receiver may send one bid without waiting for a Grant.
 type Loan struct {
 	Open bool
-	Room Room
+	Pace Pace
 }
 
 // Sent tells the scheduler that a bid has started to leave, and then of each run of its bytes.
@@ -62,3 +63,6 @@ type Sent struct {
 	// Replaceable is set in the first for a bid that is not firm.
 	Replaceable bool
 }
+
+// Starts reports whether this is the first that is said of a bid.
+func (m *Sent) Starts() bool { return m.Bytes == 0 && !m.Done && !m.Returned }

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"time"
+
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
@@ -39,7 +41,7 @@ type Persisted struct {
 	Synced bool
 }
 
-// Receipt says that most of a region's voters have synced a bid. Before Gloas, one for a staged copy only frees room in a scheduler's window.
+// Receipt says that most of a region's voters have synced a bid. Before Gloas, one for a staged copy only tells a scheduler how long that took.
 type Receipt struct {
 	Write   Write
 	Receipt register.Receipt
@@ -61,6 +63,8 @@ type Valid struct {
 	Receipts register.Receipts
 	// SentTo are the relays that the payload is on its way to.
 	SentTo []roster.RelayID
+	// Gap is the entry region's time between launches, and Floor how well it is placed: the least that a date can be ahead.
+	Gap, Floor time.Duration
 	// StrangersBytes is what the bid takes from the share of the disks that unlisted builders have.
 	StrangersBytes int
 	// Opening is set until a quorum is known to have it. The entry relay's feed

@@ -39,6 +39,7 @@ type link struct {
 	// roundTrip is by the way that messages take, and reach is the far end's own Reach.
 	roundTrip, reach time.Duration
 	queue            queue
+	receipts         receipts
 }
 
 func newLink(roundTrip time.Duration) link {

@@ -12,8 +12,10 @@ const (
 	waitsForCore = 8
 	// Every timeout has room for usualQueue. No queue counts for more than longestQueue, or for longer.
 	usualQueue, longestQueue = 20 * time.Millisecond, 2 * time.Second
-	// Queueing and Backlog are equal at sameAsBacklog.
+	// Queueing and CoresBacklog are equal at sameAsBacklog.
 	sameAsBacklog, longestBacklog = 10 * time.Millisecond, 3 * time.Second
+	// Every timeout has room for receipts that are usualStoring late. A queue may have grown queueGrowth times over since it delayed the latest.
+	usualStoring, queueGrowth = 50 * time.Millisecond, 4
 	// A link's shortest round trip grows by this part of the time that passes, in case its route has changed.
 	baseDrift = 1000
 )
@@ -30,10 +32,47 @@ func (q *queue) sample(roundTrip, now time.Duration) {
 // Whatever is done sooner, or done again, because an answer is late must allow for it, or it feeds on itself.
 func (v *View) Queueing() time.Duration { return v.strain.queueing }
 
-// Backlog is Queueing for a large payload on its way to most regions. It grows with the square, since small
+// CoresBacklog is Queueing for a large payload on its way to most regions. It grows with the square, since small
 // messages go first: short queues must not slow the answer to a real fault, and long ones must stop all extra work.
-func (v *View) Backlog() time.Duration {
+func (v *View) CoresBacklog() time.Duration {
 	return min(v.Queueing()*v.Queueing()/sameAsBacklog, longestBacklog) //nolint:durationcheck // divided by a third
+}
+
+// Backlog is how long a payload's copies may only be waiting in queues, whatever their cause. It is nearly always zero.
+// A copy that is late by less is not taken for lost, since another would join the same queues.
+func (v *View) Backlog() time.Duration {
+	return max(v.CoresBacklog(), min(queueGrowth*(v.strain.storing-usualStoring), longestBacklog))
+}
+
+// receipts has how much later than the links explain a region's last two came. One alone may have been sent again.
+type receipts struct {
+	late [2]time.Duration
+	at   time.Duration
+}
+
+// Stored notes how late a region's receipt is.
+func (v *View) Stored(region roster.Region, late, now time.Duration) {
+	r := &v.links[region].receipts
+	r.late, r.at = [2]time.Duration{r.late[1], late}, now
+	v.reckonStoring(now)
+}
+
+// StoresLate reports whether a region's latest receipt was far later than usual.
+func (v *View) StoresLate(region roster.Region, now time.Duration) bool {
+	r := v.links[region].receipts
+	return now-r.at < longestQueue && r.late[1] > 2*usualStoring
+}
+
+// reckonStoring goes by a majority of regions. A fault keeps receipts away, or delays one region's, but only a queue makes most of them late.
+func (v *View) reckonStoring(now time.Duration) {
+	late := make([]time.Duration, v.roster.Regions(), roster.MaxRegions)
+	for region := range late {
+		if r := v.links[region].receipts; now-r.at < longestQueue {
+			late[region] = min(r.late[0], r.late[1])
+		}
+	}
+	slices.Sort(late)
+	v.strain.storing = late[len(late)-v.roster.Majority()]
 }
 
 // reckonQueueing goes by timers, which tell at once, and by round trips, which show the queues that are elsewhere.

@@ -16,12 +16,16 @@ const (
 )
 
 // strain is what a relay knows of how well it keeps up with its own work.
-type strain struct{ late, until, diskUntil, fullUntil, queueing, queuedUntil time.Duration }
+type strain struct {
+	late, until, diskUntil, fullUntil, queueing, queuedUntil time.Duration
+	// storing is how late most regions' receipts are.
+	storing time.Duration
+}
 
 // Strain notes that this relay is behind, so that its peers give their work to others for a while.
 func (v *View) Strain(now time.Duration) { v.strain.until = now + strainMemory }
 
-// StrainDisk is Strain for holding payloads alone. A scheduler that moved for its disk would leave its window behind, just when that is full.
+// StrainDisk is Strain for holding payloads alone. A scheduler that moved for its disk would leave its timings behind, just when they matter.
 func (v *View) StrainDisk(now time.Duration) { v.strain.diskUntil = now + strainMemory }
 
 // Prompt returns the ways in which this relay has lately kept up, or not.
@@ -48,18 +52,11 @@ func (v *View) Woke(now, due time.Duration) {
 		v.Strain(now)
 	}
 	v.reckonQueueing(now)
+	v.reckonStoring(now)
 }
 
 // CoresFull reports whether this relay has just now had no CPU to spare.
 func (v *View) CoresFull(now time.Duration) bool { return now < v.strain.fullUntil }
-
-// SharedLateness returns how late this relay's timer has usually been of late, if the load is to blame.
-func (v *View) SharedLateness(now time.Duration) time.Duration {
-	if !v.manyFull(now) {
-		return 0
-	}
-	return v.strain.late
-}
 
 // manyFull reports whether over a third of the voters in reach have full cores. Fewer are noisy hosts, which less load would not cure.
 func (v *View) manyFull(now time.Duration) bool {

@@ -1,8 +1,8 @@
 package replication
 
 import (
-	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -10,18 +10,20 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// Choose picks the holders for a bid that enters here: enough voters in each of the nearest
-// majority of regions, as farther ones would not get it stored any sooner. A region that has slow
-// disks, has gone quiet or is remiss gets its copy, and so its chance to catch up, but is raced by the next.
+// A further region must take as long off a bid's floor as each holder here needs for its stripe of usualBytes.
+const usualBytes = 1_000_000
+
+// Choose picks the holders for a bid that enters here: enough voters in each of the nearest majority of regions.
+// Unless the network is crowded it adds those that get the bid everywhere sooner, and at least one, so that no bid waits for a region's death
+// to be noticed. A region that has slow disks, has gone quiet or is remiss gets its copy, and so its chance to catch up, but is raced by the next.
 func (r *Replicator) Choose(slot auction.Slot) (holders placement.Placement) {
-	prompt, least, leastPrompt := 0, r.Roster.Majority(), r.Roster.Majority()
-	if r.sendsSpare() {
-		least++
-	}
-	if r.room == message.Ample { // a region that is behind then does not count as the spare
+	regions, prompt, leastPrompt := r.Peers.Nearest(r.Now), 0, r.Roster.Majority()
+	useful := leastPrompt
+	if !r.pace.Crowded {
 		leastPrompt++
+		regions, useful = r.usefulFirst(regions)
 	}
-	for _, region := range r.Peers.Nearest(r.Now) {
+	for _, region := range regions {
 		able, _ := r.Peers.PromptFirst(r.candidates(region, slot, r.Self.Region), message.Prompt, r.Now)
 		able, ahead := r.Peers.PromptFirst(able, message.PromptDisk, r.Now)
 		copies := r.Roster.Copies(region)
@@ -31,32 +33,34 @@ func (r *Replicator) Choose(slot auction.Slot) (holders placement.Placement) {
 		if holders = append(holders, able[:copies]); ahead >= copies && !r.Peers.Quiet(region, r.Now) && !r.remiss.Has(region) {
 			prompt++
 		}
-		if prompt >= leastPrompt && len(holders) >= least {
+		if prompt >= leastPrompt && len(holders) >= useful {
 			break
 		}
 	}
 	switch last := len(holders) - 1; {
 	case prompt < r.Roster.Majority(): // if most are behind, more copies would make it worse
 		return holders[:min(len(holders), r.Roster.Majority())]
-	case prompt > r.Roster.Majority(): // the second group is served last
+	case prompt > useful: // the second group is served last
 		return slices.Concat(holders[:1], holders[last:], holders[1:last])
 	}
 	return holders
 }
 
-// sendsSpare reports whether bids go to one more region than they need, so that none waits for a region's death to be noticed.
-// That is too dear for all large bids. But nearly every bid relies on the most central region, and any bid
-// that is stored stands in for all lower ones. So it is enough that the next two regions do it.
-func (r *Replicator) sendsSpare() bool {
-	if r.room != message.Scarce {
-		return r.room == message.Ample
+// usefulFirst moves the regions that lower no floor to the end of a list that has the nearest first, and counts the others.
+func (r *Replicator) usefulFirst(nearest []roster.Region) (sorted []roster.Region, useful int) {
+	var kept roster.Regions
+	for _, region := range nearest {
+		kept = kept.With(region)
 	}
-	central := r.Peers.Nearest(r.Now)
-	slices.SortFunc(central, func(a, b roster.Region) int {
-		return cmp.Or(cmp.Compare(r.Peers.ReachFrom(a, r.Now), r.Peers.ReachFrom(b, r.Now)), cmp.Compare(a, b))
-	})
-	place := slices.Index(central, r.Self.Region)
-	return place == 1 || place == 2
+	home := roster.Regions(0).With(r.Self.Region)
+	lowest := r.Peers.Floor(home, kept, r.Now)
+	for _, region := range slices.Backward(nearest[min(r.Roster.Majority(), len(nearest)):]) {
+		if r.Peers.Floor(home, kept.Without(region), r.Now) < lowest+r.TransferTime(usualBytes/r.Roster.Copies(r.Self.Region)) {
+			kept = kept.Without(region)
+		}
+	}
+	rest := slices.DeleteFunc(slices.Clone(nearest), kept.Has)
+	return append(slices.DeleteFunc(nearest, func(region roster.Region) bool { return !kept.Has(region) }), rest...), kept.Len()
 }
 
 // candidates returns a region's voters that seem able to hold a payload, in the order in which
@@ -83,4 +87,11 @@ func (r *Replicator) coordinatorFor(region roster.Region, slot auction.Slot, ret
 		voters = r.Roster.Voters(region)
 	}
 	return voters[retry%len(voters)], true
+}
+
+// soonest returns how far ahead an empty bid would be dated if every region held it. It does
+// not depend on a bid's size or holders, so that regions rank each other alike from one launch to the next.
+func (r *Replicator) soonest() time.Duration {
+	live := r.Peers.Live(r.Now)
+	return r.stamps.Date(live, r.Peers.Floor(roster.Regions(0).With(r.Self.Region), live, r.Now)+usualSync).At.Time() - r.NetworkTime
 }

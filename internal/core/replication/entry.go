@@ -115,7 +115,7 @@ func (r *Replicator) order(upload Upload, holders placement.Placement, date *mes
 func (r *Replicator) attempted(x *replication, holders placement.Placement) {
 	ask := &message.Valid{Asked: r.Stamp(), Bid: *x.Bid, Date: x.date, Receipts: x.facts.receipts}
 	if x.retries == 0 {
-		ask.SentTo, ask.StrangersBytes = holders.Relays(), x.StrangersBytes
+		ask.SentTo, ask.StrangersBytes, ask.Gap, ask.Floor = holders.Relays(), x.StrangersBytes, r.pace.Gap, r.soonest()
 	}
 	if r.savedIn != x.Bid.Key {
 		ask.Opening = x.auction.Opening
@@ -242,9 +242,9 @@ func (r *Replicator) supervise(x *replication) (finished bool) {
 	return false
 }
 
-// stillAtWork reports whether full cores are enough to explain a large bid's delay.
+// stillAtWork reports whether queues are enough to explain a large bid's delay.
 func (r *Replicator) stillAtWork(x *replication) bool {
-	return r.Peers.CoresFull(r.Now) && !r.reliesOnTheDead(x) && r.Now < x.attemptedAt+min(time.Duration(x.NewBytes)*slowByte, slowBid)
+	return r.seemsQueued(x) && !r.reliesOnTheDead(x) && r.Now < x.attemptedAt+min(time.Duration(x.NewBytes)*slowByte<<min(x.retries, 4), slowBid)
 }
 
 func (r *Replicator) reliesOnTheDead(x *replication) bool {

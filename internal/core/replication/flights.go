@@ -46,17 +46,17 @@ func (r *Replicator) noteLanded(f *facts) {
 
 // isFutile reports whether a bid comes from another relay whose bids do not land. Each new one would hold the rest back again.
 func (r *Replicator) isFutile(f *facts) bool {
-	return f.entry != r.Self.ID && f.firstAt-f.drySince > overtakenLimit
+	return f.entry != r.Self.ID && f.firstAt-f.drySince > overtakenLimit+r.Peers.Backlog()
 }
 
 // Bar returns the rank that a bid must reach to be worth replicating.
 func (r *Replicator) Bar(key auction.Key) *auction.Rank {
-	return r.best(key, func(f *facts) bool { return r.Now-f.firstAt < parkLimit })
+	return r.best(key, func(f *facts) bool { return r.Now-f.firstAt < parkLimit+r.Peers.Backlog() })
 }
 
 // overtaken reports whether a better bid is stored, or still being tried.
 func (r *Replicator) overtaken(bid *auction.Bid) bool {
-	return r.best(bid.Key, func(f *facts) bool { return r.Now-f.latestAt <= overtakenLimit }).Beats(&bid.Rank)
+	return r.best(bid.Key, func(f *facts) bool { return r.Now-f.latestAt <= overtakenLimit+r.Peers.Backlog() }).Beats(&bid.Rank)
 }
 
 // best returns the rank of an auction's best bid that is stored, or is in flight and still counts.
@@ -68,4 +68,9 @@ func (r *Replicator) best(key auction.Key, counts func(*facts) bool) *auction.Ra
 		}
 	}
 	return best
+}
+
+// seemsQueued reports whether a bid's copies may be waiting in queues that no Backlog shows yet. A fault on a far link would not keep its own region's receipt away.
+func (r *Replicator) seemsQueued(x *replication) bool {
+	return r.Peers.CoresFull(r.Now) || !x.facts.durable.Has(r.Self.Region) || r.Peers.StoresLate(r.Self.Region, r.Now)
 }

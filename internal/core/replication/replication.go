@@ -70,7 +70,7 @@ type Upload struct {
 	NewBytes, Pieces int
 	// StrangersBytes is what it adds to a disk if its builder is not listed, and otherwise zero.
 	StrangersBytes int
-	// Metered is set if the region's window has counted its bytes already.
+	// Metered is set if the region's scheduler has counted its bytes already.
 	Metered bool
 	// Secured is set if collateral covers it, and its proposer allows that.
 	Secured bool
@@ -105,8 +105,8 @@ type Replicator struct {
 	savedIn      auction.Key
 	// remiss are the regions that have left a copy unanswered, and given this relay no receipt since.
 	remiss roster.Regions
-	// room is the scheduler's last word on it.
-	room    message.Room
+	// pace is the scheduler's last word on it.
+	pace    message.Pace
 	timings []timing
 	// As a holder, and as a coordinator.
 	syncing []syncing
@@ -134,9 +134,9 @@ func (r *Replicator) Receive(from host.Route, m message.Message) {
 	case *message.Vote:
 		r.onVote(from.Peer, m)
 	case *message.Grant:
-		r.room = m.Room
+		r.pace = m.Pace
 	case *message.Loan:
-		r.room = m.Room
+		r.pace = m.Pace
 	}
 }
 

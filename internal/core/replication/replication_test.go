@@ -36,8 +36,8 @@ type relay struct {
 	lack      message.Abilities
 	quiet     roster.Region
 	visibleAt []time.Duration
-	// The regions up to this one reach all others sooner than the relay's own.
-	moreCentral roster.Region
+	// paths, if set, has each region's links to the others.
+	paths [][]message.Path
 	// full is set if every voter's cores are.
 	full bool
 }
@@ -46,7 +46,7 @@ func newRelay(id roster.RelayID) *relay {
 	r, h := &relay{}, host.New(members, id, 12*time.Second, 1, 0)
 	w := window.New(h, func() {})
 	r.Replicator = New(h, w, visibility.New(h, w), r, 50_000_000)
-	r.room = message.NoRoom // so that only the regions that are needed get copies
+	r.pace.Crowded = true // so that only the regions that are needed get copies
 	return r
 }
 
@@ -76,8 +76,8 @@ func (r *relay) step(now time.Duration, event func()) []host.Effect {
 	}
 	for _, voter := range members.AllVoters() {
 		state.Asked.At = now - time.Duration(members.RegionOf(voter))*20*ms
-		if members.RegionOf(voter) > r.moreCentral {
-			state.Reach = time.Second / 10
+		if region := members.RegionOf(voter); r.paths != nil {
+			state.Asked.At, state.Paths = now-r.paths[0][region].RoundTrip, r.paths[region]
 		}
 		r.Peers.Heard(voter, state, now)
 	}
@@ -138,16 +138,32 @@ func TestVotersThatAreBehindAreSparedOrElseRaced(t *testing.T) {
 }
 
 func TestBidsGoToASpareRegionIfThereIsRoom(t *testing.T) {
-	for room, want := range map[message.Room][]int{message.Ample: {4, 4, 4, 4}, message.Scarce: {3, 4, 4, 3}, message.NoRoom: {3, 3, 3, 3}} {
-		for moreCentral, regions := range want {
-			for _, word := range []message.Message{&message.Grant{Room: room}, &message.Loan{Room: room}} {
-				r := newRelay(0)
-				r.moreCentral = roster.Region(moreCentral)
-				r.hear(time.Second, 1, word)
-				assert.Len(t, r.Choose(3), regions, "%+v, with %d regions more central", word, moreCentral)
-			}
+	for crowded, regions := range map[bool]int{false: 4, true: 3} {
+		for _, word := range []message.Message{&message.Grant{Pace: message.Pace{Crowded: crowded}}, &message.Loan{Pace: message.Pace{Crowded: crowded}}} {
+			r := newRelay(0)
+			r.hear(time.Second, 1, word)
+			assert.Len(t, r.Choose(3), regions, "%+v", word)
 		}
 	}
+}
+
+func TestBidsGoToEachRegionThatGetsThemEverywhereSooner(t *testing.T) {
+	choose := func(bytesPerSecond int, roundTrips [5][5]int) []roster.Region {
+		r := newRelay(0)
+		r.pace.Crowded, r.bytesPerSecond, r.paths = false, bytesPerSecond, make([][]message.Path, len(roundTrips))
+		for from := range roundTrips {
+			for _, roundTrip := range roundTrips[from] {
+				r.paths[from] = append(r.paths[from], message.Path{RoundTrip: time.Duration(roundTrip) * ms})
+			}
+		}
+		r.step(time.Second, func() {})
+		return regionsOf(r.Choose(3))
+	}
+	central := [5][5]int{{0, 65, 70, 110, 150}, {65, 0, 125, 160, 100}, {70, 125, 0, 40, 175}, {110, 160, 40, 0, 180}, {150, 100, 175, 180, 0}}
+	assert.Equal(t, []roster.Region{0, 1, 2, 3, 4}, choose(120e6, central))
+	assert.Equal(t, []roster.Region{0, 3, 1, 2}, choose(5e6, central), "a copy would cost more than it saves, so there is only the spare")
+	outlying := [5][5]int{{0, 40, 110, 160, 180}, {40, 0, 70, 125, 175}, {110, 70, 0, 65, 150}, {160, 125, 65, 0, 100}, {180, 175, 150, 100, 0}}
+	assert.Equal(t, []roster.Region{0, 1, 2, 4}, choose(120e6, outlying))
 }
 
 func TestARegionThatHasGoneQuietIsRaced(t *testing.T) {
@@ -266,13 +282,17 @@ func TestAReceiptTellsOfItsBidsDate(t *testing.T) {
 	assert.Equal(t, &date, far.stamps.DateOf(bid.ID))
 }
 
-func TestALargeBidIsNotSentAgainWhileFullCoresExplainItsDelay(t *testing.T) {
+func TestALargeBidIsNotSentAgainWhileQueuesExplainItsDelay(t *testing.T) {
+	storedAtHome := true
 	retriedAfter := func(late time.Duration, bytes int) time.Duration {
 		r := newRelay(0)
 		for range 1000 {
 			r.Peers.Woke(time.Second, time.Second-late)
 		}
 		r.step(time.Second, func() { r.Start(1, Upload{Bid: bid, NewBytes: bytes}, r.Choose(3)) })
+		if storedAtHome {
+			r.hear(time.Second, 1, &message.Receipt{Write: message.Write{Slot: 3, ID: bid.ID}})
+		}
 		for after := ms; ; after += ms {
 			if r.step(time.Second+after, r.tickReplications); r.Counts.Retries > 0 {
 				return after
@@ -282,4 +302,6 @@ func TestALargeBidIsNotSentAgainWhileFullCoresExplainItsDelay(t *testing.T) {
 	assert.Less(t, retriedAfter(0, 3_000_000), 500*ms)
 	assert.Equal(t, retriedAfter(0, 1000), retriedAfter(5*ms, 1000))
 	assert.InDelta(t, slowBid, retriedAfter(5*ms, 3_000_000), float64(2*retrySlack))
+	storedAtHome = false
+	assert.InDelta(t, slowBid, retriedAfter(0, 3_000_000), float64(2*retrySlack))
 }

@@ -32,7 +32,9 @@ type Trial struct {
 	AccessLists bool
 	// Fast gives the relays cheap packets and a core to spare.
 	Fast bool
-	Seed uint64
+	// Shortage is what the machines lack.
+	Shortage Shortage
+	Seed     uint64
 }
 
 // Figures describes a Trial.
@@ -65,11 +67,13 @@ func (t Trial) Run() (Figures, error) {
 	if t.Fast {
 		s.costs = fastMachines()
 	}
+	s.costs = t.Shortage.raise(s.costs)
 	voters := min(roster.MaxVotersPerRegion, t.RelaysPerRegion-1+t.RelaysPerRegion%2)
 	for site := range kestrelRoundTrips {
 		s.regions = append(s.regions, region{site: site, voters: voters, followers: t.RelaysPerRegion - voters})
 	}
 	w := newWorld(s, newDice(t.Seed), Trace{})
+	t.Shortage.slowDisks(w)
 	for builder := 0; t.Traffic.CollateralEth > 0 && builder < t.Traffic.Builders; builder++ {
 		w.lodge(honestBuilders+hostileBuilders+builder, t.Traffic.Collateral().Big().Uint64())
 	}

@@ -36,6 +36,38 @@ func fastMachines() costs {
 	return c
 }
 
+// Shortage makes machines worse. Zero leaves a thing as it is.
+type Shortage struct {
+	// Mbit is each interface's rate, which its sending and receiving share.
+	Mbit int
+	// CoreShare is how many relays share the cores that one should have.
+	CoreShare int
+	// Sync is how long each disk takes over one, and VolumeMB how much all the disks together write in a second.
+	Sync     time.Duration
+	VolumeMB int
+}
+
+func (s Shortage) raise(c costs) costs {
+	for _, work := range []*time.Duration{
+		&c.packet, &c.nearPacket, &c.signature, &c.megabyte, &c.blob, &c.listMegabyte, &c.heldMegabyte,
+		&c.piece, &c.name, &c.codedMegabyte, &c.expandedMegabyte, &c.bundledMegabyte, &c.cutMegabyte,
+	} {
+		*work *= time.Duration(max(s.CoreShare, 1))
+	}
+	if s.Mbit > 0 {
+		onTheWire := 8 * packetBytes * time.Microsecond / time.Duration(s.Mbit)
+		c.packet, c.nearPacket = max(c.packet, onTheWire), max(c.nearPacket, onTheWire)
+	}
+	return c
+}
+
+func (s Shortage) slowDisks(w *world) {
+	w.volume.bytesPerSecond = s.VolumeMB * 1e6
+	for _, r := range w.relays {
+		r.disk.syncTime = s.Sync
+	}
+}
+
 func perMegabyte(cost time.Duration, bytes int) time.Duration {
 	return cost * time.Duration(bytes) / 1e6
 }

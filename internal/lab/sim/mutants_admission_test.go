@@ -6,5 +6,5 @@ var admissionMutants = []mutant{
 	{"a sender with no credit gets turns", Fair, "admission/upload.go", "for p.turns.Len() > 0 &&", "for class == classes && p.turns.Len() > 0 &&"},
 	{"a sender that is alone in its network goes ahead", Fair, "admission/accounts.go", "p.alone.Len() > 0 {", "p.alone.Len() < 0 {"},
 	{"a bid is placed by the root that it names", Truthful, "admission/screen.go", "offer.Key, offer.ParentRoot,", "offer.Key, auction.Hash{},"},
-	{"an upload that does not end is passed over", Fair, "admission/flights.go", "fs.Now+max(uploadHold, fs.foreseen())", "f.lostAt"},
+	{"an upload that does not end is passed over", Fair, "admission/flights.go", "fs.stallsAt(), fs.Now+hold,", "fs.stallsAt(), fs.Now+lostAfter,"},
 }

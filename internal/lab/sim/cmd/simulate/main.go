@@ -105,6 +105,10 @@ type kestrelCmd struct {
 	Simulation time.Duration `help:"The longest that a block simulator takes."`
 	Outages    bool          `help:"Have each region in turn die in the middle of a burst."`
 	Fast       bool          `help:"Model relays that share one large machine, and not small machines of their own."`
+	Mbit       int           `help:"Slow each interface to this rate."`
+	CoreShare  int           `help:"Have so many relays share the cores that one should have."`
+	Sync       time.Duration `help:"Have each sync take this long."`
+	VolumeMB   int           `name:"volume-mb" help:"Have all the disks together write only so many MB a second."`
 	Seed       uint64        `default:"1"`
 }
 
@@ -122,6 +126,7 @@ func (c *kestrelCmd) Run() error {
 		}
 		trial := sim.Trial{Traffic: s.Traffic, RelaysPerRegion: relays / regions, Slots: max(c.Slots, 1), Loss: s.Network.Loss, Simulation: c.Simulation, Outages: c.Outages, Seed: c.Seed}
 		trial.AccessLists, trial.Fast, trial.Skip = s.Chain.HasGloas(), c.Fast, auction.Slot(c.Skip)
+		trial.Shortage = sim.Shortage{Mbit: c.Mbit, CoreShare: c.CoreShare, Sync: c.Sync, VolumeMB: c.VolumeMB}
 		f, err := trial.Run()
 		if err != nil {
 			return err

@@ -1,0 +1,46 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
+
+// A stream of offers is streamOffers or more, at under streamSpacing on average. It has stopped once none has come for lullAfter.
+const streamOffers, streamSpacing, lullAfter = 32, 2500 * time.Microsecond, 14 * time.Millisecond
+
+// stream is the offers for one auction that have come to this relay since its last lull.
+type stream struct {
+	offers      int
+	first, last time.Duration
+}
+
+func (s *stream) add(now, silence time.Duration) {
+	if now >= s.last+silence {
+		*s = stream{first: now}
+	}
+	s.offers, s.last = s.offers+1, now
+}
+
+// silence is longer on a slow network, whose builders and relays stall too.
+func (a *Admission) silence() time.Duration { return max(lullAfter, a.pace.Gap/2) }
+
+// tellOfLull tells the scheduler when a stream has stopped, since the region's best bid may then be the slot's last.
+func (a *Admission) tellOfLull(q *queue) {
+	s := &q.stream
+	if s.offers < streamOffers || s.last-s.first > time.Duration(s.offers)*streamSpacing || !a.Due(s.last+a.silence()) {
+		return
+	}
+	*s = stream{}
+	if !a.HeldUpWithin(a.silence()) { // or the offers may only be unread
+		a.tellScheduler(&message.Lull{Key: q.key})
+	}
+}
+
+// onLull hastens an auction's waiting bids, until a newer one tops them.
+func (s *scheduler) onLull(m *message.Lull) {
+	for i := range s.wants {
+		s.wants[i].last = s.wants[i].last || s.wants[i].Key == m.Key
+	}
+	s.grant()
+}

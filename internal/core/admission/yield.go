@@ -1,0 +1,173 @@
+package admission
+
+import (
+	"bytes"
+	"cmp"
+	"math/big"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// While bids rise fast, most regions have one that is nearly the best, and most of their launches would be overtaken. The
+// network's room is better spent by the best-placed region alone, at even gaps. So the others yield to it for as long as its
+// Valids keep up with their own bids. That is a bet on its next launch, and four things call it off: its Valids stop or fall
+// behind, a bid here stands unbeaten, a bid here jumps, or the offers stop.
+const (
+	// A bet lasts for betPercent of a gap, within these limits. A bid that has stood unbeaten for standPercent of a bet no longer yields.
+	betPercent, shortestBet, longestBet = 250, 70 * time.Millisecond, waitLimit / 4
+	standPercent                        = 60
+	// Bids rise fast if the region's best has been topped busyRungs times in two bets.
+	busyRungs = 4
+	// A burst opens with openingRungs in openingSpan. A rival that has kept up in the last openingMemory is then expected
+	// to have one too, unless a bid here rises by one part in openingJump.
+	openingRungs, openingSpan, openingMemory, openingJump = 3, 20 * time.Millisecond, time.Second, 32
+	// A bid has jumped if it is further above a rival's than jumpFactor times the latest rise.
+	jumpFactor = 3
+	// A ladder has mostRungs, which are at least rungSpacing apart.
+	mostRungs, rungSpacing = 256, wantSpacing
+)
+
+// rung is the best firm bid that a region had been offered by some time.
+type rung struct {
+	at    time.Duration
+	value auction.Value
+}
+
+// race is a scheduler's comparison of its region's bids in one auction with the launches of others.
+type race struct {
+	key    auction.Key
+	ladder []rung
+	// A rival last kept up at heardAt, and is expected to overtake any bid here that is below ceiling. gap is its own between launches.
+	heardAt, gap time.Duration
+	ceiling      *big.Int
+	// A better-placed rival last kept up at ledAt, however slowly bids rose, and its news takes so long to come.
+	ledAt, newsTakes time.Duration
+}
+
+func above(a, b auction.Value) bool { return bytes.Compare(a[:], b[:]) > 0 }
+
+func (r *race) top() rung { return r.ladder[len(r.ladder)-1] }
+
+func (r *race) climb(now time.Duration, value auction.Value) {
+	switch top := len(r.ladder) - 1; {
+	case top >= 0 && !above(value, r.top().value):
+	case top >= 0 && now < r.top().at+rungSpacing:
+		r.ladder[top].value = value
+	default:
+		r.ladder = append(r.ladder[max(top+2-mostRungs, 0):], rung{now, value})
+	}
+}
+
+// reached counts the rungs up to a time.
+func (r *race) reached(at time.Duration) int {
+	n, _ := slices.BinarySearchFunc(r.ladder, at+1, func(r rung, at time.Duration) int { return cmp.Compare(r.at, at) })
+	return n
+}
+
+// busy reports whether bids were rising fast at a time.
+func (r *race) busy(at, bet time.Duration) bool {
+	return r.reached(at)-r.reached(at-2*bet) >= busyRungs
+}
+
+// keptUp reports whether this region had nothing better than a rival's value, at the time when a launch from here would have matched the rival's.
+func (r *race) keptUp(matched time.Duration, value auction.Value) bool {
+	then := r.reached(matched)
+	return then == 0 || !above(r.ladder[then-1].value, value)
+}
+
+// reach returns what a rival's value cannot be expected to rise beyond, going by the ladder at an earlier time.
+func (r *race) reach(value auction.Value, earlier time.Duration) *big.Int {
+	rise := new(big.Int).Sub(value.Big(), r.ladder[max(r.reached(earlier)-1, 0)].value.Big())
+	return rise.Mul(rise, big.NewInt(jumpFactor)).Add(rise, value.Big())
+}
+
+// climb notes a firm bid that the region has been offered. There is one race at a time, since two busy auctions are rare.
+func (s *scheduler) climb(key auction.Key, rank *auction.Rank) {
+	if key != s.race.key && (key.Slot > s.race.key.Slot || s.Now >= s.betEnds()) {
+		s.race = race{key: key}
+	}
+	if key != s.race.key {
+		return
+	}
+	// A rung is only a claim. One that was true would have been launched or beaten by now, and a false one must not hide the rest.
+	if r, bar := &s.race, s.bar(key); len(r.ladder) > 0 && above(r.top().value, rank.Value) && s.Now > r.top().at+uploadHold {
+		r.ladder = slices.DeleteFunc(r.ladder, func(step rung) bool { return above(step.value, bar.Value) && above(step.value, rank.Value) })
+	}
+	s.race.climb(s.Now, rank.Value)
+	s.betOnTheOpening()
+}
+
+// betOnTheOpening does not wait for a rival's Valids. Every region would otherwise launch at its full rate until they came.
+func (s *scheduler) betOnTheOpening() {
+	r := &s.race
+	if len(r.ladder)-r.reached(s.Now-openingSpan) < openingRungs || r.ledAt == 0 || s.Now > r.ledAt+openingMemory {
+		return
+	}
+	if s.Now >= s.betEnds() && !r.busy(s.Now-openingSpan, s.bet(r.gap)) {
+		top := r.top().value.Big()
+		r.heardAt, r.ceiling = s.Now+r.newsTakes, top.Add(top, new(big.Int).Div(top, big.NewInt(openingJump)))
+	}
+}
+
+// bet returns how long a rival's next launch is waited for, given its gap.
+func (s *scheduler) bet(gap time.Duration) time.Duration {
+	return min(max(max(s.foreseen(s.list).gap(s.usualBytes), gap)*betPercent/100, shortestBet), longestBet)
+}
+
+func (s *scheduler) betEnds() time.Duration {
+	if s.race.ceiling == nil {
+		return 0
+	}
+	return s.race.heardAt + s.bet(s.race.gap)
+}
+
+// onLaunch weighs a bid that some region has just found valid.
+func (s *scheduler) onLaunch(entry roster.RelayID, m *message.Valid) {
+	own, rival := s.Self.Region, s.Roster.RegionOf(entry)
+	if m.Floor == 0 { // it is being tried again, or has yet to pass
+		return
+	}
+	if m.Bid.Sequence != 0 {
+		if rival != own {
+			s.sharesUntil[rival] = s.Now + 2*s.bet(m.Gap)
+		}
+		return
+	}
+	if rival == own {
+		s.floor = m.Floor
+	}
+	if rival == own || m.Bid.Key != s.race.key || s.floor == 0 {
+		return
+	}
+	bet := s.bet(m.Gap)
+	behind := s.floor - m.Floor
+	matched := s.Now - s.Peers.OneWay(rival, own) - behind
+	r, value, betterPlaced := &s.race, m.Bid.Rank.Value, cmp.Or(cmp.Compare(behind, 0), cmp.Compare(own, rival)) > 0
+	if betterPlaced {
+		matched -= bet // the benefit of the doubt goes one way, so that no two regions wait for each other
+	}
+	if !r.keptUp(matched, value) {
+		return
+	}
+	if betterPlaced {
+		r.ledAt, r.newsTakes = s.Now, s.Peers.OneWay(rival, own)
+	}
+	if r.busy(s.Now, bet) {
+		if ceiling := r.reach(value, matched-max(s.Now-matched, bet)); s.Now >= s.betEnds() || ceiling.Cmp(r.ceiling) > 0 {
+			r.ceiling = ceiling
+		}
+		r.heardAt, r.gap = max(r.heardAt, s.Now), m.Gap
+	}
+}
+
+// yieldsUntil returns until when a bid waits for a rival to overtake it.
+func (s *scheduler) yieldsUntil(w *want) time.Duration {
+	if r := &s.race; w.Key == r.key && r.ceiling != nil && !w.Replaceable && !w.Urgent && w.Rank.Value.Big().Cmp(r.ceiling) < 0 {
+		return min(s.betEnds(), w.since+s.bet(r.gap)*standPercent/100)
+	}
+	return 0
+}

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+)
+
+// overload has twenty builders top each other with all-new payloads, from three seconds before a slot until it starts.
+// A header is asked for beside every tenth bid.
+func (s story) overload(key auction.Key, bytes int) (best *bid, slowestHeader time.Duration) {
+	s.runUntil(s.slotStart(key.Slot) - 3*time.Second)
+	for n := 0; s.now < s.slotStart(key.Slot); n++ {
+		best = s.newBid(key, uint64(1000+n), honestBuilders+hostileBuilders+n%20)
+		best.fill(bytes)
+		s.offer(best, s.relays[n%20])
+		if asked := s.now; n%10 == 0 {
+			s.askHeader(pick(s.dice, s.relays...), key, &asked, func(a host.Answer) {
+				if slowestHeader = max(slowestHeader, s.now-asked); a.Refusal != nil {
+					slowestHeader = host.Forever
+				}
+			})
+		}
+		s.runFor(20 * ms)
+	}
+	return best, slowestHeader
+}
+
+// calm returns the longest that any of a slot's few small bids took to be saved.
+func (s story) calm(slot auction.Slot) (slowest time.Duration) {
+	s.runUntil(s.slotStart(slot) - 2*time.Second)
+	key := s.open(slot)
+	var bids []*bid
+	for n := range 15 {
+		s.runFor(100 * ms)
+		b := s.newBid(key, uint64(1+n), 1)
+		b.fill(20_000)
+		b.blobs, b.wholeBody = nil, false
+		s.offer(b, s.follower(euWest))
+		bids = append(bids, b)
+	}
+	s.runWhile(func() bool {
+		return slices.ContainsFunc(bids, func(b *bid) bool { return !b.acked() && b.refusal == nil })
+	})
+	for _, b := range bids {
+		if !b.acked() {
+			return host.Forever
+		}
+		slowest = max(slowest, b.ackedAt-b.offeredAt)
+	}
+	return slowest
+}
+
+func TestAnOverloadedSlotSellsAndTheNextIsAsFastAsEver(t *testing.T) {
+	for name, c := range map[string]struct {
+		Shortage
+		bytes int
+		// collapses is set where the launches of the first half second are more than the relays can work off.
+		collapses bool
+	}{
+		"too few cores":      {Shortage{CoreShare: 8}, payloadBytes, true},
+		"100 Mbit a second":  {Shortage{Mbit: 100}, 1_000_000, true},
+		"200 Mbit a second":  {Shortage{Mbit: 200}, 2_000_000, true},
+		"a slow shared disk": {Shortage{VolumeMB: 60}, payloadBytes, false},
+		"slow syncs":         {Shortage{Sync: 100 * ms}, payloadBytes, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			shape := storyShape()
+			shape.slotDuration, shape.costs = 6*time.Second, c.raise(fastMachines())
+			var breach error
+			tellAfter(t, shape, c.slowDisks, func(s story) {
+				before := s.calm(1)
+				key := s.open(2)
+				best, slowestHeader := s.overload(key, c.bytes)
+				assert.Less(t, slowestHeader, 200*ms)
+				served := s.header(s.follower(tokyo), key)
+				require.NotNil(t, served.Bid, "the slot has nothing to sell")
+				age := s.now - s.ledger.find(served.Bid).offeredAt
+				s.runWhile(func() bool { return !best.acked() && best.refusal == nil })
+				after := s.calm(3)
+				t.Log("age, best bid, header, calm before and after:", age, best.ackedAt-best.offeredAt, slowestHeader, before, after)
+				switch {
+				case age > 2*time.Second:
+					breach = fmt.Errorf("the proposer got a bid that was %v old", age)
+				case !best.acked():
+					breach = fmt.Errorf("the best bid was answered %w", best.refusal)
+				case after > before*5/4:
+					breach = fmt.Errorf("the next slot took %v over a bid, where the last took %v", after, before)
+				}
+			})
+			if c.collapses {
+				knownbug.Expect(t, "S10", breach)
+			}
+			assert.NoError(t, breach)
+		})
+	}
+}
