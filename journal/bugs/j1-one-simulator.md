@@ -24,4 +24,14 @@ A firm bid that only one region passes is still saved, and P2 then forbids a low
 | Before | 200, 194 | 347, 344 | 47, 47 | 91, 79 |
 | After | 206, 202 | 359, 346 | 43, 52 | 96, 86 |
 
+Those were taken before relays agreed beside the copy, when a header's wait for proof hid the second run. The same runs afterwards, on a busier machine, against a build with the rule taken out:
+
+| | Bid to everywhere, p50 | p99 | getHeader in the burst, p50 | p99 |
+|---|---|---|---|---|
+| Without | 278, 264 | 443, 432 | 11, 11 | 49, 69 |
+| With | 284, 256 | 731, 421 | 11, 10 | 156, 71 |
+
+The first run with the rule is much worse at p99, and we do not know whether the rule or the machine did that. A header for a bid that has only just come can wait for its second opinion.
+With every Gloas bid made to take stake, 500 random seeds signed 12,926 such headers, and none broke `stake-seconded` or `available`. That change to the seeds was not kept.
+
 **Tests.** `TestNoBlockIsSignedForOnOneSimulatorsWord` and three more stories, with six mutants. `TestASimulatorThatOverlooksAFlawCostsNoStake` shows it on running relays.
