@@ -26,9 +26,11 @@ func TestARunCrossesFromGloasToIzarUnderFaults(t *testing.T) {
 	require.NotEmpty(t, h.Leaves)
 }
 
+// The fork also shortens slots here, so that a relay which missed that would be a slot behind.
 func TestAFullIzarBlockThatOneRelayIsSentGetsItsEnvelope(t *testing.T) {
-	n := startNetwork(t, "chain.fork=izar", "chain.slot_length=4s", "chain.stake_eth=9")
-	sleepUntil(n.eth.SlotStart(3)) // a relay that has just started neither gossips nor leases
+	n := startNetwork(t, "chain.fork=heze", "chain.slots_per_epoch=2", "chain.izar_epoch=1", "chain.slot_length=6s", "chain.izar_slot_length=4s", "chain.stake_eth=9")
+	n.laterFork = eth.Izar.String()
+	sleepUntil(n.eth.SlotStart(3)) // the last of the epoch that has no preferences
 	parent := n.nextAuction().Final()
 	a := parent.Attributes
 	submit := func(wei uint64, transaction payload.Piece) answer {

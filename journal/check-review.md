@@ -939,3 +939,11 @@ It is stricter: damage before a block's auction no longer excuses its value. Thi
 
 It is now built in, unchanged. `TestNewRelaysDeliverAHeaderThatOldOnesServed` also has a bid saved through the old release's gateway, which runs throughout.
 
+
+## An equivocated block that has the votes
+
+This awaits a second reader. The checker's rule `withheld` called any envelope a breach if it was taken 400 ms after the proposer's second block was on the chain. P6 allows that envelope once the node has heard over 80% of a committee vote for its block,
+since the stake pays either way. A proposer that took gossiped bids and signed twice so failed the rule in all 5 slots of a Heze run and all 4 sold in an Izar run, with envelopes at 650 to 830 ms.
+
+The scripted node now records the votes that it had heard when each envelope came, by stake. The rule fails unless those were over 80%. A history without that figure is judged as before, and so are late and invalid blocks.
+Three cases were added, and none changed.

@@ -53,6 +53,19 @@ Heze's two forms of a block became one rule: try the form that the node last too
 The block's trie holds an SSZ root in place of such a transaction, hashed with SHAKE256 in 40-byte chunks. No Go library does that. With a leanSPHINCS proof of 6,772 bytes it takes 0.22 ms on one core of a busy machine, once for each transaction.
 Nothing tells a relay when Bogotá begins. Asking simulators would need a name for it in `eth_config`, which has none. So the type is taken from Heze on, and the simulator decides.
 
+## Shorter slots
+
+EIP-8198 was dropped from Heze, but its way of naming a fork's slot length is the only one there is. About 90 lines of the relay used one constant length.
+
+| Option | Verdict |
+|---|---|
+| Restart at the fork, with a made-up genesis from which the new length counts | The core would not change. But every relay would restart at once, and times that are stored from genesis would shift |
+| Make every use ask for a slot's length | Most are pauses and timeouts, which have no slot at hand |
+| **One type for slots and times, and only shorter slots** | Chosen. The old length is then an upper bound, so a timeout that still uses it is late and never early |
+
+Two bounds needed the other side. The pace that guards against a leap into the future would have fallen behind the chain, so it follows the cadence. Retention turns a period into slots, and uses the shortest.
+With the cadence kept from the core, the simulator's first seed breaks P4 and P6.
+
 ## Checks
 
 | What | Against | Result |

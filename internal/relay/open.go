@@ -63,7 +63,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.phase.Store(opening)
 	r.network = r.beacon.Network()
 	r.beacon.Consult(r.networkTime)
-	r.timetable = timetable.Timetable{SlotDuration: r.network.SlotDuration, Retention: settings.Retention.Duration}
+	r.timetable = timetable.Timetable{SlotDuration: r.network.SlotDuration, Retimings: r.network.Retimings, Retention: settings.Retention.Duration}
 	r.onChain = &onchain.Identity{Network: r.network, Key: r.setup.BuilderKey, Policy: r.policies.In}
 	r.validator = eth.NewValidator(r.network)
 	if len(settings.Simulators) > 0 {

@@ -47,6 +47,7 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 		Node: node.Config{
 			Self:            r.setup.Self.ID,
 			SlotDuration:    r.network.SlotDuration,
+			Retimings:       r.network.Retimings,
 			AttestationsDue: r.network.AttestationsDue,
 			PayloadDue:      r.network.PayloadDue,
 			ParentRootOf:    eth.ParentRootOf,

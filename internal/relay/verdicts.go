@@ -23,7 +23,7 @@ func (r *Relay) openVerdicts() {
 // isPublic reports whether an auction's leaders are in the top-bid feed, or can no longer be sold.
 func (r *Relay) isPublic(key auction.Key) bool {
 	n := r.network
-	lastCall := auction.DeadlinesOf(n.SlotDuration, n.AttestationsDue(key.Slot), n.InGloas(key.Slot)).Header
+	lastCall := auction.DeadlinesOf(n.LengthOf(key.Slot), n.AttestationsDue(key.Slot), n.InGloas(key.Slot)).Header
 	return r.Serves(key) || !r.networkTime().Before(n.SlotStart(key.Slot).Add(lastCall))
 }
 

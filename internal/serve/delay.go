@@ -62,7 +62,7 @@ func (a *API) timingOf(r *http.Request, slot auction.Slot, auth eth.RequestAuth)
 		t.margin = max(margin, leastMargin)
 	}
 	delay, asked := named(delayParameter)
-	if lastCall := auction.DeadlinesOf(network.SlotDuration, network.AttestationsDue(slot), network.InGloas(slot)).Header; !asked || delay > lastCall {
+	if lastCall := auction.DeadlinesOf(network.LengthOf(slot), network.AttestationsDue(slot), network.InGloas(slot)).Header; !asked || delay > lastCall {
 		delay = lastCall
 	}
 	t.wanted, t.hasDelay = network.SlotStart(slot).Add(delay), asked

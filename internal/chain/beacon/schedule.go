@@ -65,7 +65,7 @@ func scheduleOf(feeds []*feed, since time.Time) *eth.Schedule {
 }
 
 func changesIn(s *eth.Schedule) int {
-	changes := len(s.BlobSchedule) + len(s.Forks)
+	changes := len(s.BlobSchedule) + len(s.Forks) + len(s.SlotLengths)
 	if s.UnsupportedEpoch != 0 {
 		changes++
 	}

@@ -126,3 +126,29 @@ func TestAnUnknownForkIsFoundByItsName(t *testing.T) {
 	require.EqualValues(t, 99000000, client.Network().UnsupportedEpoch)
 	require.Equal(t, "jabbah", client.Network().UnsupportedName)
 }
+
+func TestAForkMayShortenSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan := newPlan(t, chain.Script{Fork: "heze", IzarEpoch: 2}, 1)
+		_, node := startNode(t, plan, chain.ServerOptions{})
+		upgraded, override := respecified(node)
+		client, viewAt := follow(t, upgraded)
+		network, slot := client.Network(), auction.Slot(0)
+		give := func(millis string) {
+			override(values{"SLOT_DURATION_MS_IZAR": millis})
+			slot += 2
+			viewAt(plan.Slot(slot).Start)
+		}
+		give("10000")
+		require.Equal(t, (64*12+2*10)*time.Second, network.SlotStart(66).Sub(network.GenesisTime))
+		require.Equal(t, []time.Duration{6 * time.Second, 5 * time.Second}, []time.Duration{network.PayloadDue(63), network.PayloadDue(64)})
+		for _, unknown := range []string{"13000", "9500", "0", "soon"} {
+			give(unknown)
+			_, err := network.ForkAt(64)
+			require.ErrorContains(t, err, "unsupported fork", unknown)
+		}
+		give("12000")
+		require.Equal(t, plan.Network().Current().Forks, network.Current().Forks)
+		require.Equal(t, plan.Network().SlotStart(66), network.SlotStart(66))
+	})
+}

@@ -165,7 +165,32 @@ func (c *chainConfig) parse() (*eth.Network, error) {
 	if epoch, name := c.unknownFork(forks); epoch != eth.Never {
 		network.UnsupportedEpoch, network.UnsupportedName = epoch, name
 	}
+	c.retime(network)
 	return network, nil
+}
+
+// retime reads the length that each fork gives slots, from a key that is named as EIP-8198 names its own.
+// A fork with any other than a shorter one, in whole seconds, is not one that this version knows.
+func (c *chainConfig) retime(network *eth.Network) {
+	last := network.SlotDuration
+	for fork := range eth.Forks() {
+		var millis number
+		value, given := c.values["SLOT_DURATION_MS_"+strings.ToUpper(fork.String())]
+		epoch := network.Start(fork)
+		if !given || epoch == eth.Never {
+			continue
+		}
+		switch err := json.Unmarshal(value, &millis); {
+		case err != nil || millis == 0 || millis%1000 != 0 || millis > number(last.Milliseconds()): //nolint:gosec // it is positive
+			if network.UnsupportedEpoch == 0 || epoch < network.UnsupportedEpoch {
+				network.UnsupportedEpoch, network.UnsupportedName = max(epoch, 1), fork.String()+" with its length of slot"
+			}
+			return
+		case time.Duration(millis)*time.Millisecond < last: //nolint:gosec // it is no more than last
+			last = time.Duration(millis) * time.Millisecond //nolint:gosec // likewise
+			network.SlotLengths = append(network.SlotLengths, auction.Retiming{From: auction.Slot(epoch * network.SlotsPerEpoch), Length: last})
+		}
+	}
 }
 
 // forkNamed returns what the spec says of a fork. One that has no epoch may lack a version too.

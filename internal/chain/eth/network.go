@@ -20,7 +20,8 @@ type Version [4]byte
 
 // Network holds the constants of one chain. Its methods are safe for concurrent use.
 type Network struct {
-	GenesisTime           time.Time
+	GenesisTime time.Time
+	// SlotDuration is the first slot's, and no later one is longer. It suits a pause or a timeout. A moment in a slot needs LengthOf.
 	SlotDuration          time.Duration
 	SlotsPerEpoch         uint64
 	GenesisVersion        Version
@@ -63,27 +64,42 @@ func (n *Network) InGloas(slot auction.Slot) bool { return n.Epoch(slot) >= n.Cu
 // AttestationsDue returns how far into slot validators vote. A block that comes later is late.
 func (n *Network) AttestationsDue(slot auction.Slot) time.Duration {
 	if n.InGloas(slot) {
-		return n.SlotDuration / 4
+		return n.LengthOf(slot) / 4
 	}
-	return n.SlotDuration / 3
+	return n.LengthOf(slot) / 3
 }
 
 // PayloadDue returns how far into slot its envelope must be out, or zero if it has none.
 func (n *Network) PayloadDue(slot auction.Slot) time.Duration {
 	if n.InGloas(slot) {
-		return n.SlotDuration / 2
+		return n.LengthOf(slot) / 2
 	}
 	return 0
 }
 
+// Retimings returns the changes of the slot's length that are scheduled.
+func (n *Network) Retimings() []auction.Retiming { return n.Current().SlotLengths }
+
+func (n *Network) cadence() auction.Cadence {
+	return auction.Cadence{First: n.SlotDuration, Later: n.Retimings()}
+}
+
+// LengthOf returns how long a slot lasts.
+func (n *Network) LengthOf(slot auction.Slot) time.Duration { return n.cadence().LengthOf(slot) }
+
+// Midway returns the middle of a slot, when relays and beacon nodes have least to do.
+func (n *Network) Midway(slot auction.Slot) time.Time {
+	return n.SlotStart(slot).Add(n.LengthOf(slot) / 2)
+}
+
 // SlotStart returns the time at which slot begins.
 func (n *Network) SlotStart(slot auction.Slot) time.Time {
-	return n.GenesisTime.Add(time.Duration(slot) * n.SlotDuration)
+	return n.GenesisTime.Add(n.cadence().Start(slot))
 }
 
 // SlotAt returns the slot that contains t, or slot 0 before genesis.
 func (n *Network) SlotAt(t time.Time) auction.Slot {
-	return auction.Slot(max(t.Sub(n.GenesisTime), 0) / n.SlotDuration)
+	return n.cadence().SlotAt(t.Sub(n.GenesisTime))
 }
 
 // MaxBlobs returns the most blobs that a block at slot may carry.

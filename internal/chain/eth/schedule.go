@@ -1,6 +1,10 @@
 package eth
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
 
 // Never is the epoch of a fork that is not scheduled.
 const Never = ^uint64(0)
@@ -25,6 +29,9 @@ type Schedule struct {
 	UnsupportedEpoch uint64
 	// UnsupportedName is that fork's, in lower case, if the spec gives it.
 	UnsupportedName string
+
+	// SlotLengths has those of the forks that shorten slots.
+	SlotLengths []auction.Retiming
 
 	// MaxBlobsElectra holds until an entry of BlobSchedule replaces it in Fulu.
 	MaxBlobsElectra int

@@ -95,7 +95,7 @@ func (k *Keeper) take(bid *auction.Bid) bool {
 
 // Outstanding reports whether a pledge that this relay took, in this run or an earlier one, may still need a lien.
 func (k *Keeper) Outstanding() bool {
-	first := auction.Slot(max(k.NetworkTime, 0) / k.SlotDuration) //nolint:gosec // not negative
+	first := k.Cadence().SlotAt(k.NetworkTime)
 	if k.isOver(first) {
 		first++
 	}

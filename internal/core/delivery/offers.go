@@ -67,7 +67,7 @@ func (d *Deliverer) isSigned(bid auction.Ref) bool {
 
 // RanSinceOpening reports whether this run began before a slot's bidding, which starts during the slot before.
 func (d *Deliverer) RanSinceOpening(slot auction.Slot) bool {
-	return d.Now-d.startedAt >= d.SlotDuration-d.untilStart(slot)
+	return d.Now-d.startedAt >= d.Cadence().LengthOf(max(slot, 1)-1)-d.untilStart(slot)
 }
 
 // remembers reports whether this run has all that the relay did in a slot. It goes by the beacon nodes too, since network time may have been put back.

@@ -19,7 +19,7 @@ type pace struct {
 // expected returns the latest slot that can be on sale, though the monotonic clock may be 1% slow.
 func (p pace) expected(h *host.Host) auction.Slot {
 	elapsed := h.Now - p.at
-	return p.slot + auction.Slot((elapsed+elapsed/50)/h.SlotDuration) //nolint:gosec // not negative
+	return h.Cadence().SlotAt(h.SlotStart(p.slot) + elapsed + elapsed/50)
 }
 
 // mayOpen reports whether a slot's auction may move the window. That cannot be undone, so a slot which has come sooner

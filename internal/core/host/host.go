@@ -32,8 +32,11 @@ type Host struct {
 	// Level is the roster's. Every peer that this node hears works at the same.
 	Level level.Level
 	// Boot tells this run of the relay from its others.
-	Boot         uint64
+	Boot uint64
+	// SlotDuration is that of the slot in progress.
 	SlotDuration time.Duration
+	// Cadence says when slots start. They keep their first length unless it is replaced.
+	Cadence func() auction.Cadence
 	// AttestationsDue returns how far into a slot validators vote. It is a third unless replaced.
 	AttestationsDue func(auction.Slot) time.Duration
 	// PayloadDue returns how far into a slot its envelope must be out. It is zero for a slot that has none.
@@ -67,6 +70,7 @@ func New(r *roster.Roster, id roster.RelayID, slotDuration time.Duration, seed u
 	self, _ := r.Member(id)
 	return &Host{
 		Roster: r, Self: self, Peers: peers.NewView(r, self), Boot: seed, SlotDuration: slotDuration, Now: now, wake: now, heldUpAt: now, pausedAt: now,
+		Cadence:         func() auction.Cadence { return auction.Cadence{First: slotDuration} },
 		AttestationsDue: func(auction.Slot) time.Duration { return slotDuration / 3 },
 		TimeDoubt:       func() message.TimeDoubt { return message.TimeDoubt{} },
 		PayloadDue:      func(auction.Slot) time.Duration { return 0 },
@@ -83,6 +87,8 @@ func (h *Host) Begin(now, wall, networkTime time.Duration) {
 		h.heldUpAt = now
 	}
 	h.Now, h.Wall, h.NetworkTime = now, wall, networkTime
+	cadence := h.Cadence()
+	h.SlotDuration = cadence.LengthOf(cadence.SlotAt(networkTime))
 	if now-longPause > h.wake {
 		h.pausedAt = now
 	}
@@ -144,7 +150,7 @@ func (h *Host) Stamp() message.Stamp { return message.Stamp{Boot: h.Boot, At: h.
 
 // SlotStart returns when a slot starts, counted from genesis.
 func (h *Host) SlotStart(slot auction.Slot) time.Duration {
-	return time.Duration(min(slot, auction.Slot(Forever/h.SlotDuration/2))) * h.SlotDuration
+	return h.Cadence().Start(slot)
 }
 
 // SlotOnSale returns the slot being auctioned at a wall time: the one after that in progress.
@@ -152,7 +158,7 @@ func (h *Host) SlotOnSale(wall time.Duration) auction.Slot {
 	if wall < 0 {
 		return 0
 	}
-	return auction.Slot(wall/h.SlotDuration) + 1
+	return h.Cadence().SlotAt(wall) + 1
 }
 
 // TooLate reports whether attesters have voted, so that a new block would be orphaned.

@@ -64,6 +64,7 @@ type Grant struct {
 type Config struct {
 	Self         roster.RelayID
 	SlotDuration time.Duration
+	Retimings    auction.Retimings
 	TermOf       func(auction.Slot) Term
 	// Draw must never repeat itself, in any process.
 	Draw func() Name
@@ -135,7 +136,7 @@ func (k *Keeper) begin(now Reading, term Term, slot auction.Slot, choose func(Na
 
 // onSaleAt returns the slot that a clock has on sale.
 func (k *Keeper) onSaleAt(clock time.Duration) auction.Slot {
-	return auction.Slot(max(clock, 0)/k.SlotDuration) + 1
+	return k.Retimings.After(k.SlotDuration).SlotAt(clock) + 1
 }
 
 // limit is the last slot that may be leased. Neither a clock nor a beacon node can bring a slot forward alone.

@@ -35,7 +35,7 @@ func (l *Epochs) approve(e Approved) {
 	if head := l.Head(); head != nil && head.Version >= l.installed.Version {
 		return
 	}
-	slots := 1 + auction.Slot(max(e.For-1, 0)/l.config.Node.SlotDuration) //nolint:gosec // not negative
+	slots := 1 + auction.Slot(max(e.For-1, 0)/l.config.Node.Cadence().LengthOf(l.present())) //nolint:gosec // not negative
 	l.setApproval(Approval{e.Roster, max(l.present(), l.installed.NotBefore) + slots})
 }
 
@@ -55,5 +55,5 @@ func (l *Epochs) present() auction.Slot {
 }
 
 func (l *Epochs) slotByClock() auction.Slot {
-	return auction.Slot(max(l.now.Wall, 0) / l.config.Node.SlotDuration) //nolint:gosec // not negative
+	return l.config.Node.Cadence().SlotAt(l.now.Wall)
 }

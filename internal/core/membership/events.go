@@ -182,8 +182,8 @@ func (l *Epochs) Ready(now node.Time) *auction.Refusal {
 
 // missesBlock reports whether a slot's block may still come, and belongs to a roster that this relay is not in.
 func (l *Epochs) missesBlock(now node.Time, slot auction.Slot) bool {
-	owner, length := l.ownerOf(slot), l.config.Node.SlotDuration
-	return (owner == nil || owner.node == nil) && now.Wall < time.Duration(slot)*length+length/3 //nolint:gosec // a slot in the window
+	owner, cadence := l.ownerOf(slot), l.config.Node.Cadence()
+	return (owner == nil || owner.node == nil) && now.Wall < cadence.Start(slot)+cadence.LengthOf(slot)/3
 }
 
 // Status describes the node that serves the newest auction, with the counts and tasks of them all.

@@ -34,9 +34,11 @@ import (
 
 // Config is what a Node is told when its relay starts.
 type Config struct {
-	Roster       *roster.Roster
-	Self         roster.RelayID
+	Roster *roster.Roster
+	Self   roster.RelayID
+	// SlotDuration is the first slot's.
 	SlotDuration time.Duration
+	Retimings    auction.Retimings
 	// AttestationsDue and PayloadDue, if set, replace the host's.
 	AttestationsDue, PayloadDue func(auction.Slot) time.Duration
 	// ParentRootOf does too.
@@ -105,9 +107,13 @@ type Node struct {
 	feed message.Abilities
 }
 
+// Cadence says when slots start, by the schedule in force.
+func (c *Config) Cadence() auction.Cadence { return c.Retimings.After(c.SlotDuration) }
+
 // New starts a node. It needs a Tick at once.
 func New(config Config, now Time) *Node {
 	h := host.New(config.Roster, config.Self, config.SlotDuration, config.Seed, now.Mono)
+	h.Cadence = config.Cadence
 	if config.AttestationsDue != nil {
 		h.AttestationsDue, h.PayloadDue = config.AttestationsDue, config.PayloadDue
 	}

@@ -65,7 +65,7 @@ func (r *Recovery) noteReply(peer roster.RelayID, report *message.Recovery) {
 		first.onSale = report.OnSale
 	}
 	// A clock that has gained more slots than this run has lasted was behind at first.
-	lasted := auction.Slot((r.host.Now-r.startedAt)/r.host.SlotDuration) + 1
+	lasted := auction.Slot((r.host.Now-r.startedAt)/r.host.Cadence().Shortest()) + 1
 	first.onSale = max(first.onSale, report.OnSale-min(report.OnSale, lasted))
 	p.replies[peer] = first
 	if !heard && len(r.silent()) == 0 {

@@ -55,6 +55,9 @@ func NewTurns(self roster.RelayID, slotDuration time.Duration) *Turns {
 	return &Turns{self: self, slotDuration: slotDuration, taken: map[Topic]taken{}}
 }
 
+// Retime gives the length of the slot in progress.
+func (t *Turns) Retime(slotDuration time.Duration) { t.slotDuration = slotDuration }
+
 // InSeason reports whether any turn can be taken so long before a slot. Gossip ignores a bid until a quarter of a slot is left.
 func (t *Turns) InSeason(untilSlot time.Duration) bool {
 	return untilSlot <= t.slotDuration/5 && -untilSlot < min(time.Second, t.slotDuration/4)

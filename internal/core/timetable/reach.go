@@ -12,23 +12,23 @@ const catchUp = 2
 // Reach follows the slot from which retention counts. Clocks and beacon nodes can name any slot, and a deletion
 // cannot be undone. So it starts from a block, and never moves much faster than the monotonic clock.
 type Reach struct {
-	slotDuration time.Duration
+	timetable Timetable
 	// limit is the furthest that the chain may have got, as a time since genesis, at the monotonic instant at.
 	limit, at time.Duration
 }
 
 // NewReach starts from the slot of a beacon node's head.
 func (t Timetable) NewReach(head auction.Slot, now time.Duration) *Reach {
-	return &Reach{slotDuration: t.SlotDuration, limit: t.startOf(head + 1), at: now}
+	return &Reach{timetable: t, limit: t.startOf(head + 1), at: now}
 }
 
 func (t Timetable) startOf(slot auction.Slot) time.Duration {
-	return time.Duration(slot) * t.SlotDuration //nolint:gosec // a slot that a clock has shown
+	return t.cadence().Start(slot)
 }
 
 // Follow returns as much of the newest auction's slot as can be believed. The wall time is this relay's, since genesis.
 func (r *Reach) Follow(newest auction.Slot, wall, now time.Duration) auction.Slot {
-	t := Timetable{SlotDuration: r.slotDuration}
+	t := r.timetable
 	claimed := min(newest, t.slotAt(wall)+1)
 	// Time that passes without a claim is not saved up for a later leap.
 	if room := t.startOf(claimed+1) - r.limit; room > 0 {

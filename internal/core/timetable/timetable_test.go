@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 const ms = time.Millisecond
@@ -18,7 +21,9 @@ func TestASlotClosesAThirdOfTheWayIn(t *testing.T) {
 }
 
 func TestRetentionSparesTheLiveSlots(t *testing.T) {
-	keeping := func(retention time.Duration) Timetable { return Timetable{mainnet.SlotDuration, retention} }
+	keeping := func(retention time.Duration) Timetable {
+		return Timetable{SlotDuration: mainnet.SlotDuration, Retention: retention}
+	}
 	assert.Zero(t, keeping(0).KeepFrom(1000))
 	assert.EqualValues(t, 997, keeping(ms).KeepFrom(1000))
 	assert.EqualValues(t, 697, keeping(time.Hour).KeepFrom(1000))
@@ -47,4 +52,16 @@ func TestABurstIsToldFromAQuietAuctionAndKeepsWorkPaused(t *testing.T) {
 		}
 		assert.Less(t, now-signalled, BurstPause)
 	}
+}
+
+func TestShorterSlotsDeleteNothingEarly(t *testing.T) {
+	times := Timetable{SlotDuration: 12 * time.Second, Retention: 10 * time.Minute, Retimings: func() []auction.Retiming {
+		return []auction.Retiming{{From: 100, Length: 6 * time.Second}}
+	}}
+	for newest := range auction.Slot(300) {
+		if first := times.KeepFrom(newest); first > 0 {
+			require.GreaterOrEqual(t, times.startOf(newest)-times.startOf(first), times.Retention)
+		}
+	}
+	require.EqualValues(t, 110, times.LastClosed(100*12*time.Second+10*6*time.Second+2*time.Second))
 }

@@ -142,8 +142,8 @@ func (a *auditor) breach(rule *Rule, call *history.Call, what string, records ..
 
 // when names a moment by the nearest start of a slot.
 func (a *auditor) when(t history.Time) string {
-	slot := max(0, t.Sub(a.Run.Genesis)+a.Run.SlotDuration/2) / a.Run.SlotDuration
-	return fmt.Sprintf("slot %d %+d ms", int64(slot), t.Sub(a.Run.SlotStart(uint64(slot))).Milliseconds())
+	slot := a.Run.SlotAt(t.Add(a.Run.LengthOf(a.Run.SlotAt(t)) / 2))
+	return fmt.Sprintf("slot %d %+d ms", slot, t.Sub(a.Run.SlotStart(slot)).Milliseconds())
 }
 
 // faultsNear describes the faults in force during a span or in the 3 s before it.

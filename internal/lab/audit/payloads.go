@@ -21,7 +21,7 @@ func (a *auditor) signed(block history.Block, by history.Time) *history.Signing 
 
 // cutoff is the last moment at which a block can still reach its slot's attesters.
 func (a *auditor) cutoff(slot uint64) history.Time {
-	return a.Run.SlotStart(slot).Add(a.Run.AttestationsDue(slot) - a.Run.SlotDuration/24)
+	return a.Run.SlotStart(slot).Add(a.Run.AttestationsDue(slot) - a.Run.LengthOf(slot)/24)
 }
 
 func (a *auditor) firstSent(block history.Block) *history.Delivery {

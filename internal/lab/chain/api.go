@@ -111,6 +111,9 @@ func (s *Server) getSpec(w http.ResponseWriter, _ *http.Request) {
 		"DOMAIN_BEACON_PROPOSER":      "0x00000000",
 		"DOMAIN_APPLICATION_BUILDER":  "0x00000001",
 	}
+	if length := s.plan.script.IzarSlotLength; length.Duration > 0 {
+		spec["SLOT_DURATION_MS_IZAR"] = text(length.Milliseconds())
+	}
 	for name, epoch := range *cmp.Or(s.rules.Load(), new(n.Rules())) {
 		spec[name] = text(epoch)
 	}

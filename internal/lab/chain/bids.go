@@ -120,7 +120,7 @@ func (s *Server) passOn(bid ethtest.PayloadBid, parent *Parent, limit int) error
 	switch heard := m.bids[parent]; {
 	case len(heard) > 0 && bid.Message.Value <= heard[len(heard)-1].Message.Value:
 		return errors.New("a bid as high has been seen")
-	case time.Until(network.SlotStart(a.Slot)) > network.SlotDuration/4:
+	case time.Until(network.SlotStart(a.Slot)) > network.LengthOf(a.Slot-1)/4:
 		return errors.New("the last slot's payload votes are not yet due")
 	case !told:
 		return errors.New("the proposer's preferences have not been seen")

@@ -35,6 +35,9 @@ func (p *Plan) newNetwork(genesis time.Time) *eth.Network {
 		ethtest.Schedule(network, fork, epoch)
 	}
 	network.SlotsPerEpoch, network.BlobSchedule[0].Epoch = p.script.SlotsPerEpoch, network.Start(eth.Fulu)
+	if length := p.script.IzarSlotLength.Duration; length > 0 {
+		network.SlotLengths = []auction.Retiming{{From: auction.Slot(p.script.IzarEpoch * network.SlotsPerEpoch), Length: length}}
+	}
 	network.BlobSchedule[0].MaxBlobs = cmp.Or(p.script.MaxBlobs, network.BlobSchedule[0].MaxBlobs)
 	return network
 }

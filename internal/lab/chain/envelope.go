@@ -28,9 +28,10 @@ func (s *Server) publishEnvelope(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	message := envelope.Message()
+	votes := s.votesFor(auction.Hash(message.BeaconBlockRoot))
 	err = s.importEnvelope(envelope, sha256.Sum256(body), r.URL.Query().Get("broadcast_validation") == "consensus_and_equivocation")
 	name := history.Block{Slot: message.Payload.SlotNumber, BlockHash: history.Hash(message.Payload.BlockHash), Root: history.Hash(message.BeaconBlockRoot)}
-	s.recordPublication(arrived, name, history.ContentOf(envelope.Blobs, envelope.KZGProofs), err)
+	s.recordPublication(history.Publication{At: arrived, Block: name, Content: history.ContentOf(envelope.Blobs, envelope.KZGProofs), Votes: votes}, err)
 	s.recordLeaf(envelope.PQSignature, auction.Slot(name.Slot), true, envelope.Root)
 	s.answerPublisher(w, err, s.habits().knownEnvelope, s.habits().badEnvelope)
 }

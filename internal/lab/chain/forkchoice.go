@@ -20,7 +20,7 @@ func (p *Plan) payloadCommittee(slot auction.Slot) int {
 func (s *Server) getForkChoice(w http.ResponseWriter, _ *http.Request) {
 	st, n := s.latest(), s.plan.network
 	voted, yes := 0, 0
-	if time.Since(n.SlotStart(st.head.slot)) >= n.SlotDuration*3/4 {
+	if time.Since(n.SlotStart(st.head.slot)) >= n.LengthOf(st.head.slot)*3/4 {
 		voted = s.plan.payloadCommittee(st.head.slot)
 	}
 	if st.opens.Attributes.ParentHash == st.head.hash {

@@ -35,6 +35,8 @@ type importedBlock struct {
 	// at is when the node imported it, and votes counts those that it has heard for it.
 	at    time.Time
 	votes uint64
+	// weight is their stake.
+	weight eth.Gwei
 }
 
 // preferencesAt returns the preferences that are new at a step. It is called with s.mu held.

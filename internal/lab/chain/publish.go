@@ -54,7 +54,7 @@ func (s *Server) publish(w http.ResponseWriter, r *http.Request) {
 		err = s.accept(contents, r.URL.Query().Get("broadcast_validation") == "consensus_and_equivocation")
 	}
 	name := history.Block{Slot: uint64(contents.Slot), BlockHash: history.Hash(contents.BlockHash), Root: history.Hash(contents.Root)}
-	s.recordPublication(arrived, name, history.ContentOf(contents.Contents.Blobs, contents.Contents.KZGProofs), err)
+	s.recordPublication(history.Publication{At: arrived, Block: name, Content: history.ContentOf(contents.Contents.Blobs, contents.Contents.KZGProofs)}, err)
 	if errors.Is(err, errInvalidPayload) && habits.importsFirst {
 		s.keepOffChain(contents)
 	}
@@ -128,8 +128,8 @@ func (g *gossipedBlocks) age(root auction.Hash) (age time.Duration, known bool) 
 	return 0, false
 }
 
-func (s *Server) recordPublication(arrived history.Time, block history.Block, content history.Hash, verdict error) {
-	publication := history.Publication{At: arrived, Region: s.options.Region, Block: block, Content: content}
+func (s *Server) recordPublication(publication history.Publication, verdict error) {
+	publication.Region = s.options.Region
 	if errors.Is(verdict, errInvalidPayload) || verdict != nil && !errors.Is(verdict, errDuplicate) && !errors.Is(verdict, errImporting) {
 		publication.Rejected = verdict.Error()
 	}

@@ -77,7 +77,7 @@ func (s *Server) saleIn(b *block) *sale {
 func (s *Server) settle(b *block) *sale {
 	p, start := s.plan, s.plan.network.SlotStart(b.slot)
 	published := p.publishedFor(b)
-	for ; published.envelope == nil && time.Since(start) < p.network.SlotDuration/2; published = p.publishedFor(b) {
+	for ; published.envelope == nil && time.Since(start) < p.network.LengthOf(b.slot)/2; published = p.publishedFor(b) {
 		if published.parent == nil && time.Since(start) > p.network.AttestationsDue(b.slot)+gossipTime {
 			break
 		}

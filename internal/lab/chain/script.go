@@ -40,6 +40,8 @@ type Script struct {
 	IzarEpoch uint64 `toml:"izar_epoch"`
 	// NoPQKey leaves it to whoever runs the chain to make and register the builder's post-quantum key.
 	NoPQKey bool `toml:"no_pq_key"`
+	// IzarSlotLength, if set, has that fork shorten slots. The draft does not: it stands for any fork that will.
+	IzarSlotLength tomlfile.Duration `toml:"izar_slot_length"`
 	// UnknownForkEpoch, if set, has the nodes announce a fork that relays do not know. The chain itself does not change.
 	UnknownForkEpoch uint64 `toml:"unknown_fork_epoch"`
 	// StakeETH, if set, is what the on-chain builder has beyond the 1 ETH that it cannot bid. The chain then keeps its
@@ -190,6 +192,9 @@ func (s Script) Validate() error {
 		`heze_epoch needs fork = "gloas" or a gloas_epoch, and must not come before that`)
 	require(s.IzarEpoch == 0 || (fork == eth.Heze || s.HezeEpoch > 0) && s.IzarEpoch >= s.HezeEpoch,
 		`izar_epoch needs fork = "heze" or a heze_epoch, and must not come before that`)
+	short := s.IzarSlotLength.Duration
+	require(short == 0 || s.IzarEpoch > 0 && short%time.Second == 0 && short < slot && short >= 2*headAfter,
+		"izar_slot_length needs izar_epoch, and must be whole seconds, below slot_length and at least twice head_after")
 	require(s.StakeETH == 0 || s.StakeETH > 0 && s.StakeETH <= 1e6 && s.HasGloas(), "stake_eth must be from 0 to 1000000, and needs a chain with Gloas")
 	for _, client := range s.mix() {
 		require(clients[client].version != "", "client must be one of %q, not %q", slices.Sorted(maps.Keys(clients)), client)

@@ -148,9 +148,9 @@ func (p *Plan) randomEvents(slot auction.Slot) []Event {
 	if random.Float64() >= p.script.ReorgRate {
 		return nil
 	}
-	window := p.network.SlotDuration - p.script.HeadAfter.Duration
+	window := p.network.LengthOf(slot-1) - p.script.HeadAfter.Duration
 	if random.IntN(2) == 0 {
-		window = p.network.SlotDuration / 12
+		window = p.network.LengthOf(slot-1) / 12
 	}
 	at := -1 - time.Duration(random.Int64N(int64(window)-1))
 	events := []Event{{Kind: Reorg, Slot: slot, At: tomlfile.Duration{Duration: at}}}

@@ -8,6 +8,7 @@ import (
 	"github.com/OffchainLabs/go-bitfield"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -43,9 +44,25 @@ func (s *Server) hearVotes(root auction.Hash, b *importedBlock) {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			b.votes++
+			b.weight += s.plan.stakeAt(slot, member)
 			s.broadcast([]event{{"single_attestation", object{"committee_index": "0", "attester_index": text(member), "data": voteFor(root, slot)}}})
 		})
 	}
+}
+
+// votesFor returns the percentage of its committee's stake that the node has heard vote for a block.
+func (s *Server) votesFor(root auction.Hash) float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b, total := s.imported[root], eth.Gwei(0)
+	if b == nil {
+		return 0
+	}
+	slot := b.parent.Attributes.Slot
+	for member := range s.plan.committeeIn(slot) {
+		total += s.plan.stakeAt(slot, member)
+	}
+	return 100 * float64(b.weight) / float64(total)
 }
 
 func voteFor(root auction.Hash, slot auction.Slot) object {

@@ -60,7 +60,7 @@ var promises = []struct {
 	{"P6", "payloads stay secret, and one block is released a slot", []rule{
 		{"one_block", "at most one block is released per slot", oneBlock},
 		{"signed_first", "only blocks that the proposer signed are released", signedFirst},
-		{"withheld", "a late, invalid or equivocated block gets no envelope", withheld},
+		{"withheld", "a late or invalid block gets no envelope, nor an equivocated one without 80% of the votes", withheld},
 		{"published_first", "no payload is revealed before it is published", publishedFirst},
 	}},
 	{"P7", "a replaced bid is not served", []rule{

@@ -216,6 +216,8 @@ var convictions = []struct {
 	{"envelope for a late block", "withheld", both(seenOnChain, func(h *history.History) { h.Signings[0].At = ht.At(3900) })},
 	{"envelope for an invalid block", "withheld", both(seenOnChain, func(h *history.History) { h.Signings[0].Invalid = "state root" })},
 	{"envelope for an equivocated block", "withheld", both(seenOnChain, add(history.Signing{At: ht.At(-900), OnChain: ht.At(-800), Block: ht.Block(20)}))},
+	{"envelope for an equivocated block with four fifths of the votes", "withheld", both(seenOnChain, equivocatedWith(80))},
+	{"envelope for a late block with every vote", "withheld", both(equivocatedWith(100), both(seenOnChain, func(h *history.History) { h.Signings[0].At = ht.At(3900) }))},
 	{"other payload returned", "exact_payload", func(h *history.History) { h.Deliveries[0].Returned[5]++ }},
 	{"other contents published", "exact_payload", func(h *history.History) { h.Publications[0].Content[5]++ }},
 	{"two settled winners", "settled_agreement", splitWinner(ok)},
@@ -242,37 +244,38 @@ var convictions = []struct {
 
 // acquittals lie just on the right side of a rule.
 var acquittals = map[string]edit{
-	"stake lost in a blackout":      both(noEnvelope, add(debt(0, 0), ht.Fault(history.Kill, 50, 500, ht.Relays...))),
-	"stake lost to a late proposer": both(heardLate(2900), add(debt(0, 0))),
-	"stake bid after a resume":      add(debt(2, 0), resume(-5000), debt(0, 30)),
-	"stake refused after a loss":    add(debt(2, 0), bid("c", -700, stakeRefused, 40)),
-	"stale within 400 ms":           add(probe("a", 249, ok, 20)),
-	"builder yet to reconnect":      both(backAtC, add(bid("c", 100, history.NoAnswer, 40))),
-	"a split beside a wrong clock":  both(slowed(history.ClockOffset, time.Second, "c"), splitRounds(1)),
-	"disks too slow to work":        both(slowed(history.SlowDisk, 2*time.Second, "a", "b"), both(bidFailsAtC, refusedTwice)),
-	"link too slow to work":         both(slowed(history.Degrade, time.Second, "c"), both(bidFailsAtC, refusedTwice)),
-	"no time left to sign":          add(probe("c", 2950, history.Outcome(auction.TooLate), 0), probe("c", 3000, history.Outcome(auction.TooLate), 0)),
-	"stale within clock error":      both(staleAtA, func(h *history.History) { h.Run.ClockUncertainty = 2 * time.Millisecond }),
-	"outbid by a bid in doubt":      add(ht.Fault(history.ClockOffset, -800, -700, "a"), bid("a", -800, unavailable, 26), bid("a", -700, history.Outbid, 25)),
-	"tie lost on block hash":        tie(history.Outbid, func(b *history.Bid) { b.BlockHash[0]++ }),
-	"tie lost on builder key":       tie(history.Outbid, func(b *history.Bid) { b.Builder[0]++ }),
-	"corrupt twin of a saved bid":   add(invalid(bid("a", -700, ok, 20))),
-	"read succeeds on a retry":      add(read(2000, unavailable, 20), read(2100, ok, 20)),
-	"bid after closing time":        both(closeAt(-100), add(bid("a", -150, closed, 40))),
-	"served within the grace":       both(cutOffC, add(probe("c", 1399, ok, 30))),
-	"refused while cut off":         both(cutOffC, add(probe("c", 1500, unavailable, 0), probe("c", 1600, unavailable, 0))),
-	"reorg still on its way":        both(reorgAtAAndB, add(probe("a", 1099, ok, 30), probe("c", 1499, ok, 30))),
-	"reorg back":                    both(reorgAtA, add(ht.Event(history.Revived, "a", 1200), probe("a", 1300, ok, 30))),
-	"feeds disagree":                both(reorgAtA, add(probe("b", 2000, ok, 30), probe("a", 2000, unavailable, 0), probe("a", 2100, unavailable, 0))),
-	"stalled feed has no say":       both(reorgAtA, add(ht.Fault(history.FeedStall, 1050, 5000, "a"), probe("a", 2000, ok, 30))),
-	"delivered on a retry":          both(failedAtC, add(attempt("c", 900, 1019, ok))),
-	"undelivered when signed twice": both(failedAtC, secondBlock),
-	"undelivered when late":         add(attempt("c", 4001, 4002, history.Outcome(auction.TooLate))),
-	"undelivered when cut off":      both(failedAtC, add(ht.Fault(history.Partition, 500, 5000, "c"))),
-	"undelivered while restarting":  both(failedAtC, add(ht.Fault(history.Kill, -200, -100, "c"))),
-	"cold start forfeits the slot":  both(refuseAll, add(ht.Fault(history.Wipe, -11000, -10000, "a", "b"))),
-	"winner in doubt":               both(splitWinner(unavailable), add(ht.Fault(history.SlowDisk, -200, 600, "b", "c"))),
-	"stranger read a public block":  add(byStranger(read(2000, ok, 30))),
+	"an equivocated block with over four fifths of the votes": both(seenOnChain, equivocatedWith(81)),
+	"stake lost in a blackout":                                both(noEnvelope, add(debt(0, 0), ht.Fault(history.Kill, 50, 500, ht.Relays...))),
+	"stake lost to a late proposer":                           both(heardLate(2900), add(debt(0, 0))),
+	"stake bid after a resume":                                add(debt(2, 0), resume(-5000), debt(0, 30)),
+	"stake refused after a loss":                              add(debt(2, 0), bid("c", -700, stakeRefused, 40)),
+	"stale within 400 ms":                                     add(probe("a", 249, ok, 20)),
+	"builder yet to reconnect":                                both(backAtC, add(bid("c", 100, history.NoAnswer, 40))),
+	"a split beside a wrong clock":                            both(slowed(history.ClockOffset, time.Second, "c"), splitRounds(1)),
+	"disks too slow to work":                                  both(slowed(history.SlowDisk, 2*time.Second, "a", "b"), both(bidFailsAtC, refusedTwice)),
+	"link too slow to work":                                   both(slowed(history.Degrade, time.Second, "c"), both(bidFailsAtC, refusedTwice)),
+	"no time left to sign":                                    add(probe("c", 2950, history.Outcome(auction.TooLate), 0), probe("c", 3000, history.Outcome(auction.TooLate), 0)),
+	"stale within clock error":                                both(staleAtA, func(h *history.History) { h.Run.ClockUncertainty = 2 * time.Millisecond }),
+	"outbid by a bid in doubt":                                add(ht.Fault(history.ClockOffset, -800, -700, "a"), bid("a", -800, unavailable, 26), bid("a", -700, history.Outbid, 25)),
+	"tie lost on block hash":                                  tie(history.Outbid, func(b *history.Bid) { b.BlockHash[0]++ }),
+	"tie lost on builder key":                                 tie(history.Outbid, func(b *history.Bid) { b.Builder[0]++ }),
+	"corrupt twin of a saved bid":                             add(invalid(bid("a", -700, ok, 20))),
+	"read succeeds on a retry":                                add(read(2000, unavailable, 20), read(2100, ok, 20)),
+	"bid after closing time":                                  both(closeAt(-100), add(bid("a", -150, closed, 40))),
+	"served within the grace":                                 both(cutOffC, add(probe("c", 1399, ok, 30))),
+	"refused while cut off":                                   both(cutOffC, add(probe("c", 1500, unavailable, 0), probe("c", 1600, unavailable, 0))),
+	"reorg still on its way":                                  both(reorgAtAAndB, add(probe("a", 1099, ok, 30), probe("c", 1499, ok, 30))),
+	"reorg back":                                              both(reorgAtA, add(ht.Event(history.Revived, "a", 1200), probe("a", 1300, ok, 30))),
+	"feeds disagree":                                          both(reorgAtA, add(probe("b", 2000, ok, 30), probe("a", 2000, unavailable, 0), probe("a", 2100, unavailable, 0))),
+	"stalled feed has no say":                                 both(reorgAtA, add(ht.Fault(history.FeedStall, 1050, 5000, "a"), probe("a", 2000, ok, 30))),
+	"delivered on a retry":                                    both(failedAtC, add(attempt("c", 900, 1019, ok))),
+	"undelivered when signed twice":                           both(failedAtC, secondBlock),
+	"undelivered when late":                                   add(attempt("c", 4001, 4002, history.Outcome(auction.TooLate))),
+	"undelivered when cut off":                                both(failedAtC, add(ht.Fault(history.Partition, 500, 5000, "c"))),
+	"undelivered while restarting":                            both(failedAtC, add(ht.Fault(history.Kill, -200, -100, "c"))),
+	"cold start forfeits the slot":                            both(refuseAll, add(ht.Fault(history.Wipe, -11000, -10000, "a", "b"))),
+	"winner in doubt":                                         both(splitWinner(unavailable), add(ht.Fault(history.SlowDisk, -200, 600, "b", "c"))),
+	"stranger read a public block":                            add(byStranger(read(2000, ok, 30))),
 }
 
 func judge(doctor edit) *check.Verdict {
@@ -347,5 +350,12 @@ func TestStatedExceptionsPass(t *testing.T) {
 			verdict := judge(doctor)
 			require.Zero(t, verdict.Violations, verdict.String())
 		})
+	}
+}
+
+func equivocatedWith(votes float64) func(*history.History) {
+	return func(h *history.History) {
+		h.Add(history.Signing{At: ht.At(-900), OnChain: ht.At(-800), Block: ht.Block(20)})
+		h.Publications[0].Votes = votes
 	}
 }

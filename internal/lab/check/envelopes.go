@@ -45,6 +45,9 @@ func withheld(x *evidence.Index, c *Check) {
 	}
 }
 
+// unbeatable is the percentage of votes above which P6 lets a node be asked to overlook a proposer's second block.
+const unbeatable = 80
+
 // flawOf says why a signed block must get no envelope, or returns "".
 func flawOf(x *evidence.Index, signing *history.Signing) string {
 	release, due := x.Release(signing.Slot), x.Run.AttestationsDue(signing.Slot)
@@ -59,8 +62,8 @@ func flawOf(x *evidence.Index, signing *history.Signing) string {
 		return "invalid"
 	case late:
 		return "late"
-	case slices.ContainsFunc(release.Signings, wasKnown):
-		return "equivocated"
+	case slices.ContainsFunc(release.Signings, wasKnown) && (published == nil || published.Votes <= unbeatable):
+		return "equivocated, and that its node had not heard over 80% of a committee vote for"
 	}
 	return ""
 }

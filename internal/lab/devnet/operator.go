@@ -14,7 +14,7 @@ import (
 
 // operate plays an operator who resumes the stake, once a missed payload has cost two auctions.
 func (d *Devnet) operate(ctx context.Context) {
-	for slot := d.first; d.Scenario.Chain.HasStake() && wait.Until(ctx, d.network.SlotStart(slot).Add(d.network.SlotDuration/3)); slot++ {
+	for slot := d.first; d.Scenario.Chain.HasStake() && wait.Until(ctx, d.network.SlotStart(slot).Add(d.network.LengthOf(slot)/3)); slot++ {
 		for _, r := range d.relays {
 			if s, err := r.admin.status(ctx); err == nil && s.Stake.Stopped != "" && s.Stake.Missed+2 <= slot && d.resume(ctx, r) {
 				break

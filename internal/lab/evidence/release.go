@@ -130,7 +130,7 @@ func (x *Index) DeliveryExcuse(attempt *history.Delivery) Excuse {
 	if signing == nil || signing.Invalid != "" || signing.At > attempt.Sent.Add(x.Skew) || !release.served[attempt.BlockHash] {
 		return BadRequest
 	}
-	if attempt.Sent > x.Cutoff(attempt.Slot).Add(-x.Run.SlotDuration/24) { // a block needs time to spread
+	if attempt.Sent > x.Cutoff(attempt.Slot).Add(-x.Run.LengthOf(attempt.Slot)/24) { // a block needs time to spread
 		return TooLate
 	}
 	deadline := x.clockStart(attempt).Add(DeliveryLimit)

@@ -84,13 +84,12 @@ func (n *Network) findColdStarts(run *history.Run) {
 		if !f.losesDisk() || f.End < run.Genesis || run.SlotDuration <= 0 {
 			continue
 		}
-		slotAt := func(t history.Time) uint64 { return uint64(t.Sub(run.Genesis) / run.SlotDuration) } //nolint:gosec // after genesis
-		around := n.During(slotAt(f.possible.to), f.End, f.possible.to)
+		around := n.During(run.SlotAt(f.possible.to), f.End, f.possible.to)
 		if !slices.ContainsFunc(f.relays, func(relay int) bool { return !around.canCatchUp(relay) }) {
 			continue
 		}
 		f.possible.to = n.endOfColdStart(f, RestartLimit+run.ClockUncertainty)
-		f.resumesAt = slotAt(f.possible.to) + 2
+		f.resumesAt = run.SlotAt(f.possible.to) + 2
 	}
 }
 

@@ -1,6 +1,10 @@
 package history
 
-import "time"
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+)
 
 // Run describes the network. Whoever starts the run records it. Every process
 // may record one: the first with relays counts, with the largest ClockUncertainty.
@@ -10,6 +14,8 @@ type Run struct {
 	Relays       []Relay       `json:"relays"`
 	Genesis      Time          `json:"genesis"`
 	SlotDuration time.Duration `json:"slot_ns"`
+	// SlotLengths replace that from some slots on.
+	SlotLengths []auction.Retiming `json:"slot_lengths,omitempty"`
 	// BurstStart and BurstEnd place the burst relative to the start of the slot
 	// that is bid for: -500 ms and 0 for a burst that ends as the slot begins.
 	BurstStart time.Duration `json:"burst_start_ns"`
@@ -41,14 +47,24 @@ func (r *Run) InGloas(slot uint64) bool { return r.GloasSlot != nil && slot >= *
 // AttestationsDue returns how far into a slot a block becomes late.
 func (r *Run) AttestationsDue(slot uint64) time.Duration {
 	if r.InGloas(slot) {
-		return r.SlotDuration / 4
+		return r.LengthOf(slot) / 4
 	}
-	return r.SlotDuration / 3
+	return r.LengthOf(slot) / 3
 }
+
+func (r *Run) cadence() auction.Cadence {
+	return auction.Cadence{First: max(r.SlotDuration, 1), Later: r.SlotLengths}
+}
+
+// LengthOf returns how long a slot lasts.
+func (r *Run) LengthOf(slot uint64) time.Duration { return r.cadence().LengthOf(auction.Slot(slot)) }
+
+// SlotAt returns the slot that contains a time.
+func (r *Run) SlotAt(t Time) uint64 { return uint64(r.cadence().SlotAt(t.Sub(r.Genesis))) }
 
 // SlotStart returns when a slot begins.
 func (r *Run) SlotStart(slot uint64) Time {
-	return r.Genesis.Add(time.Duration(slot) * r.SlotDuration) //nolint:gosec // slots are small
+	return r.Genesis.Add(r.cadence().Start(auction.Slot(slot)))
 }
 
 // Burst returns when a slot's burst starts and ends.
@@ -115,6 +131,8 @@ type Publication struct {
 	Rejected string `json:"rejected,omitempty"`
 	// Content is as in Bid, computed from the block. Optional.
 	Content Hash `json:"content,omitzero"`
+	// Votes is the percentage of the slot's committee that the node had heard vote for an envelope's block.
+	Votes float64 `json:"votes_percent,omitzero"`
 }
 
 // ChainEventKind says what a feed announced.

@@ -126,10 +126,10 @@ func (p *proposer) propose(ctx context.Context, slot auction.Slot, entryOf func(
 func (p *proposal) sendTime() time.Time {
 	settings, network := &p.config.Traffic, p.chain.Network()
 	start, at := network.SlotStart(p.slot), time.Now().Add(settings.Proposer.Sign.Duration())
-	late := network.AttestationsDue(p.slot) - network.SlotDuration/24 // relays leave a block time to spread
+	late := network.AttestationsDue(p.slot) - network.LengthOf(p.slot)/24 // relays leave a block time to spread
 	switch {
 	case p.late:
-		return latest(at, start.Add(network.SlotDuration/2))
+		return latest(at, network.Midway(p.slot))
 	case settings.Proposer.HoldBlock:
 		return latest(at, start.Add(min(settings.BurstEnd.Duration()+settleTime, late*9/10)))
 	default:

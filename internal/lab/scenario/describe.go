@@ -12,7 +12,7 @@ import (
 // Describe returns the record of a run that plays the scenario's slots from the first one given.
 func (s *Scenario) Describe(seed uint64, network *eth.Network, first auction.Slot) history.Run {
 	run := history.Run{
-		Scenario: s.Name, Seed: seed, Genesis: history.At(network.GenesisTime), SlotDuration: network.SlotDuration,
+		Scenario: s.Name, Seed: seed, Genesis: history.At(network.GenesisTime), SlotDuration: network.SlotDuration, SlotLengths: network.Retimings(),
 		CloseAt: s.Relay.ClosingTime(), Targets: s.Targets, Hardware: s.hardware(),
 	}
 	if epoch := network.Current().Start(eth.Gloas); epoch != eth.Never {

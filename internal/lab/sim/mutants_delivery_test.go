@@ -1,6 +1,7 @@
 package sim
 
 var deliveryMutants = []mutant{
+	{"deadlines follow the length of slots", Delivered, "node/node.go", "h.Cadence = config.Cadence", ""},
 	{"a doubted block needs votes", Secret, "delivery/watch.go", " && (known.Supported || !known.Doubted)", ""},
 	{"a doubted block's votes are looked for", Revealed, "delivery/watch.go", "(known.Doubted || !d.mayRelease(known.Block))", "!d.mayRelease(known.Block)"},
 	{

@@ -20,6 +20,7 @@ import (
 
 // stories names the test that catches a rule's mutant, where random seeds seldom do.
 var stories = map[string]string{
+	"deadlines follow the length of slots":         "TestThePromisesHoldWhileSlotsGetShorter",
 	"a doubted block needs votes":                  "TestABlockThatMayBreakARuleGetsItsEnvelopeOnlyOnItsVotes",
 	"a doubted block's votes are looked for":       "TestABlockThatMayBreakARuleGetsItsEnvelopeOnlyOnItsVotes",
 	"stake needs two regions' opinions":            "TestNoBlockIsSignedForOnOneSimulatorsWord",

@@ -110,7 +110,8 @@ func (p *process) newEpochs() *membership.Epochs {
 	w := p.world
 	epochs, err := membership.New(membership.Config{
 		Node: node.Config{
-			Self: p.ID, SlotDuration: w.slotDuration, AttestationsDue: w.attestationsDue, PayloadDue: w.payloadDue,
+			Self: p.ID, SlotDuration: w.cadence().First, Retimings: func() []auction.Retiming { return w.cadence().Later },
+			AttestationsDue: w.attestationsDue, PayloadDue: w.payloadDue,
 			Notices: p.loadNotices(), TablesWhole: p.tablesWhole, Covers: p.covers, Lodged: p.lodged, Liens: p.book.Liens,
 			Grounds: p.grounds, TakesStake: w.takesStake,
 			ParentRootOf:   func(o auction.Opening) auction.Hash { return w.chain.on[o.Key].named },

@@ -24,6 +24,9 @@ type shape struct {
 	chainGoesOn  bool
 	regions      []region
 	slotDuration time.Duration
+	// A fork shortens slots to slotDuration from quickFrom on, unless that is zero. Those before last slowLength.
+	quickFrom  auction.Slot
+	slowLength time.Duration
 	// linkPercent scales the round trips between regions.
 	linkPercent int
 	// drift is the most by which a monotonic clock runs fast or slow.
@@ -83,13 +86,20 @@ func randomShape(d dice) shape {
 	return s
 }
 
+func (s *shape) cadence() auction.Cadence {
+	if s.quickFrom == 0 {
+		return auction.Cadence{First: s.slotDuration}
+	}
+	return auction.Cadence{First: s.slowLength, Later: []auction.Retiming{{From: s.quickFrom, Length: s.slotDuration}}}
+}
+
 func (s *shape) inGloas(slot auction.Slot) bool { return s.gloasFrom != 0 && slot >= s.gloasFrom }
 
 func (s *shape) attestationsDue(slot auction.Slot) time.Duration {
 	if s.inGloas(slot) {
-		return s.slotDuration/4 + s.extended[slot]
+		return s.cadence().LengthOf(slot)/4 + s.extended[slot]
 	}
-	return s.slotDuration/3 + s.extended[slot]
+	return s.cadence().LengthOf(slot)/3 + s.extended[slot]
 }
 
 func (s shape) members() (members []roster.Member) {

@@ -196,7 +196,7 @@ func (j *Job) look(ctx context.Context) (Status, error) {
 
 // moment is by this machine's clock, which is the relay's. The voters' clocks say when the slot is.
 func (j *Job) moment(slot auction.Slot, s *Status) time.Time {
-	return j.Network.SlotStart(slot).Add(j.Network.SlotDuration/2 - j.Drain + s.ClockAhead.Duration())
+	return j.Network.Midway(slot).Add(-j.Drain + s.ClockAhead.Duration())
 }
 
 // firstSlot returns the first whose moment is some time away.

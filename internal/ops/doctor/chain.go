@@ -141,7 +141,7 @@ func (e *exam) checkFork(network *eth.Network) {
 	case network.Start(eth.Gloas) != eth.Never && noBuilder != nil:
 		e.warn("fork", fmt.Sprintf("Gloas comes at epoch %d, and %v", network.Start(eth.Gloas), noBuilder), setUpGloas)
 	default:
-		e.pass("fork", fmt.Sprintf("the chain is on %s, with slots of %s", fork, network.SlotDuration))
+		e.pass("fork", fmt.Sprintf("the chain is on %s, with slots of %s", fork, network.LengthOf(network.SlotAt(time.Now()))))
 	}
 }
 

@@ -95,8 +95,10 @@ type winner struct {
 func (p *Page) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	c, closed := p.config, p.config.Slots.Closed()
 	records := c.Slots.Details(slots.Span{Last: closed + 2, Count: recentSlots})
+	length := c.Network.LengthOf(closed)                                        // the page counts as if every slot had been as long
+	genesis := c.Network.SlotStart(closed).Add(-time.Duration(closed) * length) //nolint:gosec // a slot that a clock has shown
 	s := scene{
-		Now: c.Now().UnixMilli(), Genesis: c.Network.GenesisTime.UnixMilli(), SlotMs: c.Network.SlotDuration.Milliseconds(),
+		Now: c.Now().UnixMilli(), Genesis: genesis.UnixMilli(), SlotMs: length.Milliseconds(),
 		Closed: closed, Climbs: p.climbs(records),
 	}
 	s.Looks, s.Rounds = p.surveyed(contested(records, closed))

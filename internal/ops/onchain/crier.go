@@ -56,6 +56,7 @@ func (c *Crier) Run(ctx context.Context) {
 	var posts sync.WaitGroup
 	defer posts.Wait()
 	for range wait.Every(ctx, cryEvery) {
+		turns.Retime(id.Network.LengthOf(id.Network.SlotAt(c.Now())))
 		for _, au := range c.Accounts.find(func(au *audit) bool { return au.account != nil }) {
 			if !id.policy(au.key.Slot).GossipsBids() || !turns.InSeason(untilSlot(&au)) || !c.OnSale().Sells(au.key, c.Monotonic()) || !turns.Has(occasion(&au)) {
 				continue

@@ -56,7 +56,7 @@ type Leases struct {
 // NewLeases also answers peers.
 func NewLeases(config LeasesConfig) *Leases {
 	l := &Leases{LeasesConfig: config, poke: make(chan struct{}, 1), granted: make(chan struct{})}
-	l.keeper = leases.New(leases.Config{Self: config.Self, SlotDuration: config.Network.SlotDuration, TermOf: config.TermOf, Draw: func() (name leases.Name) {
+	l.keeper = leases.New(leases.Config{Self: config.Self, SlotDuration: config.Network.SlotDuration, Retimings: config.Network.Retimings, TermOf: config.TermOf, Draw: func() (name leases.Name) {
 		rand.Read(name[:])
 		return name
 	}})
@@ -89,7 +89,8 @@ func (l *Leases) firstSlot() (_ auction.Slot, scheduled bool) {
 
 // nearestSlot is the one whose bids or envelope are signed next.
 func (l *Leases) nearestSlot() auction.Slot {
-	return l.Network.SlotAt(l.Now().Add(l.Network.SlotDuration / 2))
+	now := l.Now()
+	return l.Network.SlotAt(now.Add(l.Network.LengthOf(l.Network.SlotAt(now)) / 2))
 }
 
 // AreNeeded reports whether the next envelope takes a leaf. Heze's last is still due once Izar's first slot is on sale.

@@ -114,7 +114,7 @@ func (c *PQCheck) Watch(ctx context.Context) {
 			pause = failedPQLook
 		}
 		// In the middle of a slot the node has no block to import or publish.
-		if !wait.Until(ctx, network.SlotStart(now+pause).Add(network.SlotDuration/2)) {
+		if !wait.Until(ctx, network.Midway(now+pause)) {
 			return
 		}
 	}

@@ -97,7 +97,7 @@ func (p *Pool) Run(ctx context.Context, log *slog.Logger) {
 			}
 		}
 		logged = gaps
-		if network := p.chain.Network(); !wait.Until(ctx, network.SlotStart(network.SlotAt(time.Now())+1).Add(network.SlotDuration/2)) {
+		if network := p.chain.Network(); !wait.Until(ctx, network.Midway(network.SlotAt(time.Now())+1)) {
 			return
 		}
 	}

@@ -52,7 +52,7 @@ func (s *Story) unimported() bool {
 // AskChain waits until a slot has nearly ended. If the next one does not build on its sale, it then notes which block the chain has.
 func (t *Teller) AskChain(ctx context.Context, slot auction.Slot, payloadIn func(context.Context, auction.Slot) (auction.Hash, error)) {
 	r := t.recorder
-	if !wait.For(ctx, r.network.SlotStart(slot+1).Sub(r.now())-r.network.SlotDuration/12) {
+	if !wait.For(ctx, r.network.SlotStart(slot+1).Sub(r.now())-r.network.LengthOf(slot)/12) {
 		return
 	}
 	story := r.ownStory(slot, t.Sale(slot), "")

@@ -80,7 +80,7 @@ func (r *Recorder) apply(slot auction.Slot, came, now time.Time, change change) 
 	}
 	record := r.find(slot)
 	if record == nil {
-		record = &Record{Slot: slot, Partial: r.awake.After(r.network.SlotStart(slot).Add(-r.network.SlotDuration))}
+		record = &Record{Slot: slot, Partial: r.awake.After(r.network.SlotStart(slot).Add(-r.network.LengthOf(max(slot, 1) - 1)))}
 		r.records[slot%Kept] = record
 		if old := r.find(slot - detailed); old != nil {
 			*old = old.summary()

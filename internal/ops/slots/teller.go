@@ -133,7 +133,7 @@ func mostAnnounced(replies []survey.Reply[[]Record], parent common.Hash) bool {
 
 func (r *Recorder) story(slot auction.Slot, sale *Winner, replies []survey.Reply[[]Record]) Story {
 	s := Story{Slot: slot, Start: r.network.SlotStart(slot), Witnesses: []Witness{}, Silent: []string{}, Blank: []string{}, Builders: map[string]string{}}
-	s.sale, s.due = sale, status.InMillis(r.network.AttestationsDue(slot)-r.network.SlotDuration/24)
+	s.sale, s.due = sale, status.InMillis(r.network.AttestationsDue(slot)-r.network.LengthOf(slot)/24)
 	for _, reply := range replies {
 		if reply.Answer == nil {
 			s.Silent = append(s.Silent, reply.Relay)
@@ -153,7 +153,7 @@ func (r *Recorder) ownStory(slot auction.Slot, sale *Winner, self string) Story 
 
 // Closed returns the last slot for which no more bids or blocks are taken.
 func (r *Recorder) Closed() auction.Slot {
-	return r.network.SlotAt(r.now().Add(-r.network.SlotDuration / 3))
+	return r.network.SlotAt(r.now().Add(-r.network.LengthOf(r.network.SlotAt(r.now())) / 3))
 }
 
 // OutcomeOf judges a sale in the ledger by this relay's own records.
