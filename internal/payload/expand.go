@@ -97,110 +97,48 @@ func (p Payload) deltaRoot() auction.Hash {
 // listPieces counts the frame too.
 func (d Delta) listPieces() int { return 1 + (d.ListBytes+RunBytes-1)/RunBytes }
 
-const (
-	// stepsAtOnce is how many steps are read before any is taken. Their sources are cold, and the waits for memory then overlap.
-	stepsAtOnce = 64
-	// Most steps have no more than shortOwn bytes, and copy no more than shortCopy. Moving just that much needs no branch on the size.
-	shortOwn, shortCopy = 16, 64
-)
-
-// step has the bytes from the start of each of its two parts on, and their sizes.
-type step struct {
-	own, source      []byte
-	ownBytes, copied int
-}
-
 // follow makes the list in run. Each time that is full it calls filled, which returns room for so many more bytes.
 func (d Delta) follow(run []byte, filled func(run []byte, next int) []byte) (ok bool) {
-	list, from := expansion{run: run, left: d.ListBytes, filled: filled}, stepReader{sources: d.Sources}
-	var room [stepsAtOnce]step
-	for _, piece := range d.Steps {
-		for from.steps = piece.Data; len(from.steps) > 0; {
-			steps, ok := from.read(room[:])
-			if warm(steps); !ok || !list.take(steps) {
-				return false
-			}
+	e := expansion{sources: d.Sources, run: run, filled: filled, left: d.ListBytes}
+	for _, steps := range d.Steps {
+		if !e.follow(steps.Data) {
+			return false
 		}
 	}
-	return list.left == 0
-}
-
-// stepReader has the place where the last copy ended.
-type stepReader struct {
-	sources Payload
-	steps   []byte
-	place   int
-}
-
-func (r *stepReader) read(room []step) (read []step, ok bool) {
-	steps, place, count := r.steps, r.place, 0
-	for ; count < len(room) && len(steps) > 0; count++ {
-		var first, length uint64
-		if len(steps) >= 2 && steps[0]|steps[1] < 0x80 {
-			first, length, steps = uint64(steps[0]), uint64(steps[1]), steps[2:]
-		} else if first, length, steps = readPair(steps); length > RunBytes {
-			return nil, false
-		}
-		if first>>moveBits > uint64(len(steps)) {
-			return nil, false
-		}
-		s, move := &room[count], int(first%(1<<moveBits))
-		s.own, s.ownBytes, s.source, s.copied = steps, int(first>>moveBits), nil, int(length)
-		steps, place = steps[s.ownBytes:], place+s.ownBytes+move-maxDrift
-		if move == jump {
-			if place, steps = readPlace(steps); place < 0 {
-				return nil, false
-			}
-		}
-		if s.source = r.sources.from(place); len(s.source) < s.copied {
-			return nil, false
-		}
-		place += s.copied
-	}
-	r.steps, r.place = steps, place
-	return room[:count], true
-}
-
-// readPair reads two varints. If it cannot, the second is too large for any step.
-func readPair(b []byte) (first, second uint64, rest []byte) {
-	if first, n := binary.Uvarint(b); n > 0 {
-		if second, m := binary.Uvarint(b[n:]); m > 0 {
-			return first, second, b[n+m:]
-		}
-	}
-	return 0, RunBytes + 1, nil
-}
-
-// warm reads the start of each copy. It is not inlined, so that the reads are made.
-//
-//go:noinline
-func warm(steps []step) (sum byte) {
-	for i := range steps {
-		if source := steps[i].source; len(source) >= shortCopy {
-			sum += source[0] + source[shortCopy-1]
-		}
-	}
-	return sum
+	return e.left == 0
 }
 
 // expansion is a list that is being made.
 type expansion struct {
-	run    []byte
-	filled func(run []byte, next int) []byte
-	// at is how much of the run is made, and left is how much of the list was not as the run began.
-	at, left int
+	sources Payload
+	run     []byte
+	filled  func(run []byte, next int) []byte
+	// at is how much of the run is made, left is how much of the list was not as the run began, and place is where the last copy ended.
+	at, left, place int
 }
 
-func (e *expansion) take(steps []step) (ok bool) {
-	for i := range steps {
-		s, room := &steps[i], e.run[e.at:]
-		if s.ownBytes <= shortOwn && s.copied <= shortCopy && len(room) > shortOwn+shortCopy && len(s.own) >= shortOwn && len(s.source) >= shortCopy {
-			*(*[shortOwn]byte)(room) = [shortOwn]byte(s.own)
-			*(*[shortCopy]byte)(room[s.ownBytes:]) = [shortCopy]byte(s.source)
-			e.at += s.ownBytes + s.copied
-		} else if !e.write(s.own[:s.ownBytes]) || !e.write(s.source[:s.copied]) {
+func (e *expansion) follow(steps []byte) (ok bool) {
+	for len(steps) > 0 {
+		first, n := binary.Uvarint(steps)
+		if n <= 0 {
 			return false
 		}
+		length, m := binary.Uvarint(steps[n:])
+		if m <= 0 || length > RunBytes || first>>moveBits > uint64(len(steps)-n-m) {
+			return false
+		}
+		own, move := steps[n+m:][:first>>moveBits], int(first%(1<<moveBits))
+		steps, e.place = steps[n+m+len(own):], e.place+len(own)+move-maxDrift
+		if move == jump {
+			if e.place, steps = readPlace(steps); e.place < 0 {
+				return false
+			}
+		}
+		source := e.sources.from(e.place)
+		if int(length) > len(source) || !e.write(own) || !e.write(source[:length]) {
+			return false
+		}
+		e.place += int(length)
 	}
 	return true
 }

@@ -2,6 +2,7 @@ package validation
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -30,7 +31,7 @@ type cutThrough struct {
 	blobSize int
 	// blobsLeft keeps a payload of nothing but blobs from costing more checks than a valid one could.
 	blobsLeft int
-	seen      map[auction.Hash]bool
+	blobs     map[auction.Hash]bool
 	checks    sync.WaitGroup
 	// gaveUp is set once a check has waited in vain, so that the bid does not wait twice.
 	gaveUp atomic.Bool
@@ -47,7 +48,7 @@ func (p *Pipeline) newCutThrough(job Job, fork eth.Fork, listed bool) *cutThroug
 	if p.Blobs.backlog.behind() {
 		job.Holders = nil // the bid may bring blobs that this relay has no time for
 	}
-	c := &cutThrough{Pipeline: p, job: job, slot: slot, blobSize: fork.BlobPieceSize(), blobsLeft: p.Network.MaxBlobs(slot), seen: map[auction.Hash]bool{}}
+	c := &cutThrough{Pipeline: p, job: job, slot: slot, blobSize: fork.BlobPieceSize(), blobsLeft: p.Network.MaxBlobs(slot), blobs: map[auction.Hash]bool{}}
 	c.ticket = ticket{listed, slot, job.Offer.Trace.Rank()}
 	if listed && !job.Offer.MakesDeltas && fork >= eth.Gloas {
 		c.coder = p.coders.take(coderOwner{job.Offer.Trace.Builder, job.Offer.Sender, slot})
@@ -86,10 +87,13 @@ func (c *cutThrough) release() {
 }
 
 func (c *cutThrough) take(piece payload.Piece) {
-	if c.withholds(piece) {
+	if c.job.Holders == nil || c.withholds(piece) {
 		return
 	}
-	if c.note(piece); c.pendingBytes >= courier.ChunkBytes {
+	if !c.takeBlob(piece) {
+		c.pending, c.pendingBytes = append(c.pending, piece), c.pendingBytes+len(piece.Data)
+	}
+	if c.pendingBytes >= courier.ChunkBytes {
 		c.flush()
 	}
 	if c.unreported >= reportBytes {
@@ -97,15 +101,15 @@ func (c *cutThrough) take(piece payload.Piece) {
 	}
 }
 
-func (c *cutThrough) note(piece payload.Piece) {
-	if c.job.Holders == nil || c.seen[piece.Name] {
-		return
+// takeBlob has a new blob checked and sent on, and reports whether a piece is one.
+func (c *cutThrough) takeBlob(piece payload.Piece) (taken bool) {
+	if len(piece.Data) != c.blobSize {
+		return false
 	}
-	c.seen[piece.Name] = true
-	if len(piece.Data) != c.blobSize || c.blobsLeft == 0 || !c.Validator.IsNewBlob(c.slot, piece) {
-		c.pending, c.pendingBytes = append(c.pending, piece), c.pendingBytes+len(piece.Data)
-		return
+	if c.blobs[piece.Name] || c.blobsLeft == 0 || !c.Validator.IsNewBlob(c.slot, piece) {
+		return c.blobs[piece.Name]
 	}
+	c.blobs[piece.Name] = true
 	builder := c.job.Offer.Trace.Builder
 	bytes, check, done := c.Blobs.start(c.slot, builder, piece, c.job.Holders)
 	c.blobsLeft, c.unreported = c.blobsLeft-1, c.unreported+bytes
@@ -118,16 +122,18 @@ func (c *cutThrough) note(piece payload.Piece) {
 			c.gaveUp.Store(true)
 		}
 	})
+	return true
 }
 
 func (c *cutThrough) flush() {
 	if c.forwarded+c.pendingBytes <= uncheckedBytes {
-		c.Payloads.Use(func(carrier *courier.Courier) {
-			bytes := carrier.Forward(c.slot, c.job.Holders, c.pending)
-			c.forwarded, c.unreported = c.forwarded+bytes, c.unreported+bytes
-		})
+		c.Payloads.Use(func(carrier *courier.Courier) { c.left(carrier.Forward(c.slot, c.job.Holders, c.pending)) })
 	}
 	c.pending, c.pendingBytes = c.pending[:0], 0
+}
+
+func (c *cutThrough) left(bytes int) {
+	c.forwarded, c.unreported = c.forwarded+bytes, c.unreported+bytes
 }
 
 func (c *cutThrough) report() {
@@ -142,12 +148,14 @@ func (c *cutThrough) finish(whole payload.Payload) {
 	if c.job.Holders == nil {
 		return
 	}
-	c.withheld = 0
-	for _, piece := range whole {
-		if !c.withholds(piece) {
-			c.note(piece)
-		}
+	if c.withheld = 0; c.coder != nil {
+		whole = slices.DeleteFunc(slices.Clone(whole), c.withholds)
 	}
-	c.flush()
+	for _, piece := range whole {
+		c.takeBlob(piece)
+	}
+	c.Payloads.Use(func(carrier *courier.Courier) {
+		c.left(carrier.ForwardWithin(uncheckedBytes-c.forwarded, c.slot, c.job.Holders, whole))
+	})
 	c.report()
 }

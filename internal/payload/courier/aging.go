@@ -53,7 +53,7 @@ func (t *Table) beginGeneration() {
 
 func (t *Table) dropGeneration() {
 	oldest := t.generations[0]
-	t.generations = slices.Delete(t.generations, 0, 1)
+	t.generations, t.latest = slices.Delete(t.generations, 0, 1), nil
 	for _, r := range oldest.records {
 		if r.used != oldest {
 			r.used.records = append(r.used.records, r)

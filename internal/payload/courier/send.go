@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -23,9 +24,17 @@ const (
 // Forward sends a placement the pieces that it lacks, ahead of the Send that will complete their
 // payload. It leaves a small remainder to that, and returns the bytes that left.
 func (c *Courier) Forward(slot auction.Slot, to placement.Placement, pieces payload.Payload) (bytes int) {
+	return c.ForwardWithin(math.MaxInt, slot, to, pieces)
+}
+
+// ForwardWithin is Forward, but sends nothing if the placement lacks more than so many bytes.
+func (c *Courier) ForwardWithin(room int, slot auction.Slot, to placement.Placement, pieces payload.Payload) (bytes int) {
 	defer c.trim()
 	head := Message{Slot: slot, Urgency: transport.Normal}
 	lacking := c.lacking(head, to.Without(c.self).Relays(), pieces)
+	if lacking.Size() > room {
+		return 0
+	}
 	return lacking.Size() - c.stripe(head, to, lacking, smallChunk).Size()
 }
 
@@ -62,14 +71,15 @@ func (c *Courier) Send(to placement.Placement, ref auction.Ref, note []byte, urg
 	head, others := Message{Slot: ref.Slot, Urgency: urgency}, to.Without(c.self)
 	relays := others.Relays()
 	p = c.cheaperForm(head, relays, p)
-	manifest := &Manifest{Origin: c.self, Bid: *bid, Note: note, Pieces: make([]Key, len(p))}
+	manifest := &Manifest{Origin: c.self, Bid: *bid, Note: note, Pieces: keysOf(p)}
 	if p.IsDelta() {
 		manifest.Delta = new(p.RootOfNames())
 	}
 	var lacking payload.Payload
-	for i := range p {
-		manifest.Pieces[i] = KeyOf(p[i].Alias())
-		r := c.ensure(ref.Slot, manifest.Pieces[i])
+	for i, r := range c.findAll(ref.Slot, manifest.Pieces) {
+		if r == nil {
+			r = c.ensure(ref.Slot, manifest.Pieces[i])
+		}
 		if r.counted = true; !r.isAt(relays, urgency) {
 			lacking = append(lacking, p[i])
 		}
@@ -172,9 +182,9 @@ func (c *Courier) copies(head Message, chunk Chunk, branches []placement.Placeme
 
 // lacking returns the pieces that are not believed to be at every one of some relays.
 func (c *Courier) lacking(head Message, relays []roster.RelayID, pieces payload.Payload) (lacking payload.Payload) {
-	for _, piece := range pieces {
-		if !c.find(head.Slot, KeyOf(piece.Alias())).isAt(relays, head.Urgency) {
-			lacking = append(lacking, piece)
+	for i, r := range c.findAll(head.Slot, keysOf(pieces)) {
+		if !r.isAt(relays, head.Urgency) {
+			lacking = append(lacking, pieces[i])
 		}
 	}
 	return lacking

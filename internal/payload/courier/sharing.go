@@ -12,17 +12,19 @@ import (
 // else would let it borrow, or test for, another's transactions.
 func (t *Table) Complete(slot auction.Slot, builder auction.PublicKey, pieces payload.Payload) (missing []int) {
 	defer t.trim()
-	for i, piece := range pieces {
-		if piece.Data != nil {
-			r := t.keep(slot, piece)
-			t.allow(r, builder)
-			pieces[i] = r.Piece
-		} else if r := t.named(slot, piece.Name); r != nil && (r.public || slices.Contains(r.builders, builder)) {
-			t.allow(r, builder)
-			pieces[i] = r.Piece
-		} else {
-			missing = append(missing, i)
+	found := t.findAll(slot, keysOf(pieces))
+	for i, r := range found {
+		if pieces[i].Data != nil {
+			r = t.keepUnless(r, slot, &pieces[i])
+		} else if !r.here() { // an earlier piece of this upload may be it
+			r = t.named(slot, pieces[i].Name)
 		}
+		if pieces[i].Data == nil && (r.ifNamed(pieces[i].Name) == nil || !r.public && !slices.Contains(r.builders, builder)) {
+			missing = append(missing, i)
+			continue
+		}
+		t.allow(r, builder)
+		found[i], pieces[i] = r, r.Piece
 	}
 	return missing
 }

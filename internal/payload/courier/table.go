@@ -19,11 +19,22 @@ const (
 
 const maxPinned = 4
 
+// manyKeys is more than a chunk usually has, and fewer than a payload.
+const manyKeys = 256
+
 // Key is enough of a piece's name to find it. A payload's root still checks the whole names.
 type Key [16]byte
 
 // KeyOf shortens a name.
 func KeyOf(name auction.Hash) Key { return Key(name[:]) }
+
+func keysOf(p payload.Payload) []Key {
+	keys := make([]Key, len(p))
+	for i := range p {
+		keys[i] = KeyOf(p[i].Alias())
+	}
+	return keys
+}
 
 // slotKey scopes sharing: nothing carries over between slots.
 type slotKey struct {
@@ -93,6 +104,9 @@ type Table struct {
 	limit, bytes int
 	records      index
 	payloads     map[auction.Ref]whole
+	// latest is what the last long findAll found, until a record leaves the index.
+	// One payload is looked up several times on its way, and the index is mostly cache misses.
+	latest []*record
 	// public lists the records that are so.
 	public []*record
 	// generations are oldest first. young is the last, and aged is the one that the latest Age began.
@@ -118,15 +132,29 @@ func (t *Table) find(slot auction.Slot, key Key) *record {
 
 // findAll is find for many keys. It takes each step for all of them in turn, so that their cache misses overlap.
 func (t *Table) findAll(slot auction.Slot, keys []Key) []*record {
-	places, found := make([]uint64, len(keys)), make([]*record, len(keys))
-	for i, key := range keys {
-		places[i] = slotKey{slot, key}.place()
-	}
-	for i, place := range places {
-		found[i] = t.records[place]
+	found, unknown := make([]*record, len(keys)), []int(nil)
+	if len(keys) == len(t.latest) {
+		for i, r := range t.latest {
+			found[i] = r.ifFor(slotKey{slot, keys[i]})
+		}
 	}
 	for i, r := range found {
-		found[i] = t.use(r.ifFor(slotKey{slot, keys[i]}))
+		if t.use(r) == nil {
+			unknown = append(slices.Grow(unknown, len(keys)-i), i)
+		}
+	}
+	places := make([]uint64, len(unknown))
+	for n, i := range unknown {
+		places[n] = slotKey{slot, keys[i]}.place()
+	}
+	for n, i := range unknown {
+		found[i] = t.records[places[n]]
+	}
+	for _, i := range unknown {
+		found[i] = t.use(found[i].ifFor(slotKey{slot, keys[i]}))
+	}
+	if len(keys) >= manyKeys {
+		t.latest = found
 	}
 	return found
 }
@@ -140,7 +168,11 @@ func (t *Table) use(r *record) *record {
 
 // named returns the record of the piece that answers to a name, or nil unless its bytes are here.
 func (t *Table) named(slot auction.Slot, name auction.Hash) *record {
-	if r := t.find(slot, KeyOf(name)); r.here() && r.AnswersTo(name) {
+	return t.find(slot, KeyOf(name)).ifNamed(name)
+}
+
+func (r *record) ifNamed(name auction.Hash) *record {
+	if r.here() && r.AnswersTo(name) {
 		return r
 	}
 	return nil
@@ -155,10 +187,21 @@ func (t *Table) ensure(slot auction.Slot, key Key) *record {
 }
 
 func (t *Table) insert(key slotKey) *record {
-	r := &record{key: key, used: t.young}
-	t.records[key.place()], t.young.records = r, append(t.young.records, r)
+	r, place := &record{key: key, used: t.young}, key.place()
+	if t.records[place] != nil {
+		t.latest = nil
+	}
+	t.records[place], t.young.records = r, append(t.young.records, r)
 	t.charge(r.bytes())
 	return r
+}
+
+// keepUnless is keep, for a caller that has looked for the piece's record.
+func (t *Table) keepUnless(found *record, slot auction.Slot, piece *payload.Piece) *record {
+	if found.here() && found.Name == piece.Name {
+		return found
+	}
+	return t.keep(slot, *piece)
 }
 
 func (t *Table) keep(slot auction.Slot, piece payload.Piece) *record {
@@ -177,9 +220,9 @@ func (t *Table) keep(slot auction.Slot, piece payload.Piece) *record {
 // Add keeps a payload that its caller vouches for, and returns how much of it was in no bid that has been sent or received.
 // A bid that goes no further counts for nothing, or its builder could use it to have the next one stored for free.
 func (t *Table) Add(bid *auction.Bid, p payload.Payload) (newBytes int) {
-	pieces := make([]*record, len(p))
+	pieces := t.findAll(bid.Key.Slot, keysOf(p))
 	for i := range p {
-		pieces[i] = t.keep(bid.Key.Slot, p[i])
+		pieces[i] = t.keepUnless(pieces[i], bid.Key.Slot, &p[i])
 	}
 	return t.add(bid, pieces, false)
 }

@@ -2,6 +2,7 @@ package courier
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -75,4 +76,21 @@ func TestAnAuctionThatFitsLosesNoPieceHoweverFullTheTableWas(t *testing.T) {
 		}
 		require.True(t, table.skips(7, alice, 0), "after %d pieces of the slot before", earlier)
 	}
+}
+
+func TestAPayloadThatIsLookedUpAgainIsFoundAsTheTableNowIs(t *testing.T) {
+	table, p, builder := NewTable(1<<20), numbered(manyKeys), auction.PublicKey{1}
+	missing := func(slot auction.Slot) int {
+		named := make(payload.Payload, len(p))
+		for i := range p {
+			named[i].Name = p[i].Name
+		}
+		return len(table.Complete(slot, builder, named))
+	}
+	table.Complete(7, builder, slices.Clone(p))
+	require.Equal(t, len(p), missing(8), "in another slot")
+	require.Zero(t, missing(7))
+	table.Age()
+	table.Age()
+	require.Equal(t, len(p), missing(7), "once they are dropped")
 }
