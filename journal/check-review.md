@@ -929,6 +929,7 @@ Its test is a plain one. It shares the body of `TestNoNetworkIsFoundedAgainOverA
 - `enterAtOnce` took a bid to be visible as it was acknowledged, which nothing promises. It now waits until the bid is served, and fails if its rival is acknowledged first.
 - `TestPeersThatWereImportingABlockAreAskedAgain` and `TestRequestsForARejectedBlockShareItsPublications` ran in slots of 2 s, where no payload may leave after 667 ms. At 264b45bf they failed on 6 and 10 of 40 seeds, and their two seeds passed by luck. They now run in slots of 12 s, with the same seeds and limits.
 - `TestRepairIsZeroOnlyWhenEveryBidIsSafe` failed at 264b45bf on seed 132, and now on seed 1. There a leaver was given up while every bid was safe, and over a minute later most voters were wiped. The test then demanded the copy on that leaver's disk. It now deletes a leaver's disk once every running voter has given it up and a quorum has all its bids. One that is given up too soon keeps its disk, and fails the test as before.
+- The pinned layout of a checkpoint has lost `Progress.Attempts`. That was the last field of its struct, and no checkpoint ever filled it. `TestProgressThatEndsWithAttemptsIsRead` reads the old bytes.
 - `TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting` asked 50 ms after the acknowledgement, though the two runs are drawn up to 50 ms apart. At feff4c86 it failed on 24 of 40 seeds. It now asks 100 ms after, and passes all 40. Its mutant is still caught.
 
 ## `demandValues`, block by block
