@@ -17,8 +17,8 @@ const (
 	Beat = 10 * time.Millisecond
 	// hop allows for a message's way within a region.
 	hop = 2 * time.Millisecond
-	// wordPad is how much longer a word lasts than its way takes.
-	wordPad = Beat + hop
+	// wordPad is how much longer a word lasts than its way takes. A whole beat would save the farthest relay 1 ms, and cost each bid 4.
+	wordPad = Beat/2 + hop
 	// maxDate is the furthest ahead that a relay with a right clock dates a bid.
 	maxDate = 2 * maxLead
 )
@@ -63,7 +63,7 @@ func (t *Table) makePlan() plan {
 			}
 		}
 	}
-	// A word must last until the next. Over short links a relay that waits fetches that at once.
+	// Over short links a relay that waits fetches that at once.
 	pad := min(wordPad, slices.Max(farthest[:]))
 	leadOf := func(region roster.Region) time.Duration {
 		return min(farthest[region]+pad, (maxLead-1)*time.Millisecond)

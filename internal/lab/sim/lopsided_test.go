@@ -65,7 +65,7 @@ func TestOneWinnerWhereExchangesSayLittleOfTheTime(t *testing.T) {
 						return v.Property == Available && (strings.Contains(v.Detail, "no longer knows the winner") || strings.Contains(v.Detail, "has fallen due since"))
 					})
 				}
-				assert.Empty(t, s.violations)
+				s.demandNoViolation()
 			})
 		}
 	}

@@ -30,8 +30,8 @@ var stories = map[string]string{
 	"the second opinion starts with the first":     "TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting",
 	"voters seek their leader's opinions":          "TestStakeIsSoldThoughTheSecondOpinionFails",
 
-	"an echoed winner is served only once it is stored":             "TestNoDateIsRefusedWhateverStrikesABidOnItsWay",
-	"the runner-up never stands in for a winner that is not stored": "TestNoDateIsRefusedWhateverStrikesABidOnItsWay",
+	"an echoed winner is served only once it is stored":             "TestTheEchoOfABidThatCannotBeStoredFalls",
+	"the runner-up never stands in for a winner that is not stored": "TestARelayThatLacksTheWinnersReceiptsWaitsForThem",
 	"a bid is echoed only once it has left its region":              "TestABidThatNeverLeavesItsRelayCostsNoDate",
 	"holders finish a bid that has been echoed":                     "TestNoDateIsRefusedWhateverStrikesABidOnItsWay",
 	"the echo of a bid that is never stored falls":                  "TestTheEchoOfABidThatCannotBeStoredFalls",

@@ -46,12 +46,32 @@ func (s story) demandAnswers(got *tally) {
 	if got.refused > 0 {
 		s.violate(Available, "%v", got)
 	}
-	require.Empty(s.t, s.violations)
+	s.demandNoViolation()
 }
 
-// The bid is large, so it has no spare region, and its Valid outruns it. With -v -strikes 100 this prints the figures in the journal.
+func (s story) demandNoViolation() {
+	for _, v := range s.violations {
+		s.t.Errorf("VIOLATION of %s: %s", v.Property, v.Detail)
+	}
+}
+
+// bidInTurn offers rising bids of a size at relays that are drawn, one in each gap.
+func (s story) bidInTurn(key auction.Key, bytes int, gap, span time.Duration) {
+	for at := time.Duration(0); at < span; at += gap {
+		s.after(at, func() { s.offer(s.risingBid(key, bytes), pick(s.dice, s.relays...)) })
+	}
+}
+
+func (s story) risingBid(key auction.Key, bytes int) *bid {
+	b := s.newBid(key, uint64(len(s.ledger.bids))+1, 1+len(s.ledger.bids)%3)
+	b.fill(bytes)
+	return b
+}
+
+// The bids are large, so few have a spare region, and each Valid outruns its copies. With -v -strikes 100 this prints the figures in the journal.
 func TestNoDateIsRefusedWhateverStrikesABidOnItsWay(t *testing.T) {
 	t.Parallel()
+	const large = 1 << 20
 	harms := map[string]func(story, group){
 		"is killed": func(s story, g group) { s.killAll(g) },
 		"is frozen": func(s story, g group) {
@@ -78,16 +98,19 @@ func TestNoDateIsRefusedWhateverStrikesABidOnItsWay(t *testing.T) {
 					var key auction.Key
 					s, key = nearSlot(t, uint64(run), 100) //nolint:gosec // never negative
 					entry, struck := pick(s.dice, s.relays...), only()
-					b := s.newBid(key, 2, 1)
-					b.fill(1 << 20)
-					s.offer(b, entry)
+					for region := range s.roster.Regions() {
+						s.offer(s.risingBid(key, large), s.follower(region))
+					}
+					s.runFor(300 * ms)
+					s.offer(s.risingBid(key, large), entry)
+					s.after(60*ms, func() { s.bidInTurn(key, large, 60*ms, 300*ms) })
 					s.after(time.Duration(run)*150*ms/time.Duration(*strikes)+s.upTo(30*ms), func() {
 						struck = choose(s, entry)
 						harm(s, struck)
 					})
 					s.askFor(450*ms, key, &struck, got)
 					s.runFor(1500 * ms)
-					require.Empty(t, s.violations, "run %d", run)
+					s.demandNoViolation()
 				}
 				s.demandAnswers(got)
 				assert.LessOrEqual(t, got.slow, len(got.waits)/100)
@@ -126,6 +149,17 @@ func TestTheEchoOfABidThatCannotBeStoredFalls(t *testing.T) {
 	require.NotNil(t, meanwhile.Refusal, "the runner-up is no answer")
 }
 
+func TestARelayThatLacksTheWinnersReceiptsWaitsForThem(t *testing.T) {
+	t.Parallel()
+	s, key := nearSlot(t, 0, 100)
+	struck, got := only(), &tally{}
+	s.storm(weather{delay: 0.7, longestDelay: 100 * ms, kinds: []reflect.Type{reflect.TypeFor[*message.Receipt]()}}, time.Hour)
+	s.bidInTurn(key, 10_000, 25*ms, 500*ms)
+	s.askFor(800*ms, key, &struck, got)
+	s.runFor(1900 * ms)
+	s.demandAnswers(got)
+}
+
 // The longest round trip is 180 ms at 100%, and 250 at 139%.
 func TestDatesAreAnsweredAtOnceOverShortAndLongLinks(t *testing.T) {
 	t.Parallel()
@@ -134,9 +168,7 @@ func TestDatesAreAnsweredAtOnceOverShortAndLongLinks(t *testing.T) {
 			t.Parallel()
 			s, key := nearSlot(t, 0, percent)
 			struck, got := only(), &tally{}
-			for i := range 20 {
-				s.after(time.Duration(i)*25*ms, func() { s.offer(s.newBid(key, uint64(2+i), 1+i%3), pick(s.dice, s.relays...)) }) //nolint:gosec // never negative
-			}
+			s.bidInTurn(key, 10_000, 25*ms, 500*ms)
 			s.askFor(800*ms, key, &struck, got)
 			s.runFor(1900 * ms)
 			s.demandAnswers(got)
