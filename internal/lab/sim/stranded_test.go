@@ -130,6 +130,22 @@ func TestABidThatNeverLeavesItsRelayCostsNoDate(t *testing.T) {
 	s.demandAnswers(got)
 }
 
+// Two of its regions fail to sync it, and its entry relay is not there to try the fifth.
+func TestHoldersFinishABidWhoseEntryRelayHasDied(t *testing.T) {
+	t.Parallel()
+	s, key := nearSlot(t, 0, 100)
+	for _, r := range s.list(in(usEast, usWest)) {
+		s.failDisk(r, time.Hour)
+	}
+	b, struck, got := s.newBid(key, 2, 1), only(s.follower(euWest)), &tally{}
+	s.offer(b, s.follower(euWest))
+	s.after(50*ms, func() { s.killAll(struck) })
+	s.askFor(500*ms, key, &struck, got)
+	s.runFor(1600 * ms)
+	s.demandAnswers(got)
+	s.serves(s.follower(tokyo), b)
+}
+
 // Two regions sync it, so it is echoed and wins some dates. Those are refused, and later ones get the bid that is stored.
 func TestTheEchoOfABidThatCannotBeStoredFalls(t *testing.T) {
 	t.Parallel()
