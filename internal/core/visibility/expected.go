@@ -135,10 +135,14 @@ func (t *Table) Stranded(yield func(Stranded) bool) {
 		if e.isStored() {
 			continue
 		}
-		awaited := e.date.To &^ e.held &^ t.Silent()
+		awaited, entry := e.date.To&^e.held&^t.Silent(), h.Roster.RegionOf(e.date.Entry)
 		for region := range awaited.All {
-			way := h.Peers.OneWay(h.Roster.RegionOf(e.date.Entry), region) + h.Peers.OneWay(region, h.Self.Region)
-			if t.now() > min(e.copiedAt+message.MilliOf(way), e.date.At)+overdue {
+			// Copies from a live region are nearly always only slow, and more would slow them further.
+			due := e.date.At + lateness
+			if t.Silent().Has(entry) {
+				due = e.copiedAt + message.MilliOf(h.Peers.OneWay(entry, region)+h.Peers.OneWay(region, h.Self.Region)) + overdue
+			}
+			if t.now() > due {
 				awaited = awaited.Without(region)
 			}
 		}

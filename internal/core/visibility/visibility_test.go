@@ -103,7 +103,7 @@ func TestABidIsStrandedOnceItIsEchoedAndItsReceiptsAreOverdue(t *testing.T) {
 	r.valid(bidOf(6), start+10)
 	r.Held(bidOf(5).ID, 0b001)
 	r.Held(bidOf(6).ID, 0b010)
-	r.at(start + 10 + overdue).Speak()
+	r.at(start + 10 + lateness).Speak()
 	assert.Empty(t, slices.Collect(r.Stranded))
 	r.at(start + 11 + lateness).Speak()
 	stranded := slices.Collect(r.Stranded)
