@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -62,7 +63,24 @@ func shifted(doubts []message.Doubt, by message.Milli) []message.Doubt {
 	return doubts
 }
 
-// Spare returns the voters that have no word, and as many of some regions, in order, as leave a quorum.
+// trail is how far a word may be behind its region's furthest before its voter seems lost.
+const trail = 100
+
+// trailing returns the voters whose words are that far behind.
+func (w *Words) trailing() (voters Voters) {
+	for _, region := range w.regions {
+		furthest := message.Milli(math.MinInt32)
+		for seat, s := range w.spans {
+			if s.given && region&(1<<seat) != 0 {
+				furthest = max(furthest, s.until)
+			}
+		}
+		voters |= region &^ w.reaching(furthest-trail)
+	}
+	return voters
+}
+
+// Spare returns the voters that have no word, and as many as leave a quorum of some regions, in order, and then of those that trail.
 func (w *Words) Spare(regions []roster.Region) (spare Voters) {
 	if spare = w.whose(func(span) bool { return true }) ^ (1<<len(w.spans) - 1); w.blocks(spare) {
 		return 0
@@ -71,6 +89,9 @@ func (w *Words) Spare(regions []roster.Region) (spare Voters) {
 		if !w.blocks(spare | w.Region(region)) {
 			spare |= w.Region(region)
 		}
+	}
+	if trailing := w.trailing(); !w.blocks(spare | trailing) {
+		spare |= trailing
 	}
 	return spare
 }

@@ -204,8 +204,10 @@ func TestADatesSlackFollowsHowLongCopiesTake(t *testing.T) {
 	first := launch(100 * ms)
 	assert.Equal(t, first, launch(100*ms), "one slow bid changes nothing")
 	launch(100 * ms)
+	launch(100 * ms)
 	assert.Equal(t, 100*ms, launch(time.Second/2))
 	assert.Equal(t, 100*ms, launch(time.Second/2))
+	launch(time.Second / 2)
 	launch(time.Second / 2)
 	assert.Equal(t, maxSlack, launch(0))
 	now += r.SlotDuration

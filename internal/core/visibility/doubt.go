@@ -56,7 +56,7 @@ func (t *Table) doubted(passing bool) agreement.Voters {
 			lost = lost.With(region)
 		}
 	}
-	if lost == 0 {
+	if lost == 0 && !passing {
 		return 0
 	}
 	return t.words.Spare(slices.SortedStableFunc(lost.All, func(a, b roster.Region) int { return cmp.Compare(t.heardAt[a], t.heardAt[b]) }))

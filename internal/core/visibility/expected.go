@@ -77,6 +77,9 @@ func (t *Table) isOpen(e expected) bool { return !e.isStored() && t.holds(e) }
 
 func (t *Table) isBacked(e expected) bool {
 	h := t.host
+	if e.bid.Pledged && !t.WouldTake(e.bid) { // no further copy would get it stored
+		return false
+	}
 	entry := h.Roster.RegionOf(e.date.Entry)
 	return e.told && (e.held.Has(h.Self.Region) || e.held.Without(entry) != 0) && !t.unreliable.Has(entry) && t.makeMost(e.held|e.date.To&^t.Silent())
 }
