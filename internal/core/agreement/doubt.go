@@ -66,8 +66,9 @@ func shifted(doubts []message.Doubt, by message.Milli) []message.Doubt {
 // trail is how far a word may be behind its region's furthest before its voter seems lost.
 const trail = 100
 
-// trailing returns the voters whose words are that far behind.
-func (w *Words) trailing() (voters Voters) {
+// OrTrailing adds to some voters those whose words are that far behind, if that leaves a quorum.
+func (w *Words) OrTrailing(spare Voters) Voters {
+	voters := spare
 	for _, region := range w.regions {
 		furthest := message.Milli(math.MinInt32)
 		for seat, s := range w.spans {
@@ -77,10 +78,13 @@ func (w *Words) trailing() (voters Voters) {
 		}
 		voters |= region &^ w.reaching(furthest-trail)
 	}
+	if w.blocks(voters) {
+		return spare
+	}
 	return voters
 }
 
-// Spare returns the voters that have no word, and as many as leave a quorum of some regions, in order, and then of those that trail.
+// Spare returns the voters that have no word, and as many of some regions, in order, as leave a quorum.
 func (w *Words) Spare(regions []roster.Region) (spare Voters) {
 	if spare = w.whose(func(span) bool { return true }) ^ (1<<len(w.spans) - 1); w.blocks(spare) {
 		return 0
@@ -89,9 +93,6 @@ func (w *Words) Spare(regions []roster.Region) (spare Voters) {
 		if !w.blocks(spare | w.Region(region)) {
 			spare |= w.Region(region)
 		}
-	}
-	if trailing := w.trailing(); !w.blocks(spare | trailing) {
-		spare |= trailing
 	}
 	return spare
 }

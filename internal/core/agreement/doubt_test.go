@@ -65,6 +65,6 @@ func TestAVoterWhoseWordTrailsItsRegionsCanBeSpared(t *testing.T) {
 	for voter := range roster.RelayID(9) {
 		w = w.Say(voter, 0, 100, 0, nil, 0)
 	}
-	assert.Zero(t, w.Say(2, 100, 99+trail, 0, nil, 0).Spare(nil))
-	assert.EqualValues(t, 0b011, w.Say(2, 100, 100+trail, 0, nil, 0).Spare(nil))
+	assert.Zero(t, w.Say(2, 100, 99+trail, 0, nil, 0).OrTrailing(0))
+	assert.EqualValues(t, 0b011, w.Say(2, 100, 100+trail, 0, nil, 0).OrTrailing(0))
 }

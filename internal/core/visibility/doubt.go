@@ -56,8 +56,13 @@ func (t *Table) doubted(passing bool) agreement.Voters {
 			lost = lost.With(region)
 		}
 	}
-	if lost == 0 && !passing {
-		return 0
+	var spare agreement.Voters
+	if lost != 0 {
+		spare = t.words.Spare(slices.SortedStableFunc(lost.All, func(a, b roster.Region) int { return cmp.Compare(t.heardAt[a], t.heardAt[b]) }))
 	}
-	return t.words.Spare(slices.SortedStableFunc(lost.All, func(a, b roster.Region) int { return cmp.Compare(t.heardAt[a], t.heardAt[b]) }))
+	// Words that are only pulled trail for no fault.
+	if passing && t.host.Now-quiet-2*t.host.Peers.Farthest() > t.beatingSince {
+		spare = t.words.OrTrailing(spare)
+	}
+	return spare
 }
