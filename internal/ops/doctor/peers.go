@@ -15,6 +15,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/relay"
 )
 
+// longestLink leaves a round of gossip within the 400 ms for which a header is fresh.
+const longestLink status.Millis = 350
+
 // clockTolerance is widened by a quarter of the round trip, since routes can be lopsided.
 const clockTolerance status.Millis = 4
 
@@ -41,13 +44,18 @@ func (e *exam) checkPeers(ctx context.Context, network *eth.Network) {
 func (e *exam) judgeLinks(links []status.Link) {
 	members := directory.OnDisk(e.setup).Home
 	answered := map[roster.RelayID]bool{e.setup.Self.ID: true}
-	var silent []string
+	near := map[roster.RelayID]bool{e.setup.Self.ID: true}
+	var silent, far []string
 	var longest status.Millis
 	known := members.WithJoiners(e.setup.Roster)
 	for _, l := range links {
 		name := l.Relay
 		if i := slices.IndexFunc(known, func(m config.Member) bool { return m.ID == l.ID || l.ID == 0 && m.Name == l.Relay }); i >= 0 {
 			answered[known[i].ID], name = l.Answered, describe(known[i])
+			near[known[i].ID] = l.RoundTrip <= longestLink
+		}
+		if l.RoundTrip > longestLink {
+			far = append(far, fmt.Sprintf("%s in %s", name, l.RoundTrip))
 		}
 		if longest = max(longest, l.RoundTrip); !l.Answered {
 			silent = append(silent, name)
@@ -60,6 +68,8 @@ func (e *exam) judgeLinks(links []status.Link) {
 		fix = "run the same release and roster on every relay"
 	}
 	switch {
+	case len(silent) == 0 && len(far) > 0 && !e.seated(members).IsQuorum(func(id roster.RelayID) bool { return near[id] }):
+		e.fail("links", "most regions are too far for a header to be fresh: "+strings.Join(far, ", "), fmt.Sprintf("run this relay within %s there and back of most regions", longestLink))
 	case len(silent) == 0:
 		e.pass("links", fmt.Sprintf("all %d peers answer, the farthest in %s", len(links), longest))
 	case e.seated(members).IsQuorum(func(id roster.RelayID) bool { return answered[id] }):

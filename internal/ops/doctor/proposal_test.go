@@ -55,6 +55,7 @@ func TestLinksAreJudgedByTheRosterInForce(t *testing.T) {
 	up := []status.Link{{Relay: "r2", Answered: true}, {Relay: "r3", Answered: true}}
 	for want, links := range map[string][]status.Link{
 		"^ok .*all 2 peers":          up,
+		"^FAIL .*too far .*r2 .*r3 ": {{Relay: "r2", Answered: true, RoundTrip: 360}, {Relay: "r3", Answered: true, RoundTrip: 360}},
 		"^WARN .*no answer from r4 ": joiners(false, up...),
 		"^FAIL .*no answer from r2 ": joiners(true, status.Link{ID: 2}, status.Link{ID: 3}),
 	} {
