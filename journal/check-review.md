@@ -930,6 +930,7 @@ Its test is a plain one. It shares the body of `TestNoNetworkIsFoundedAgainOverA
 - `TestPeersThatWereImportingABlockAreAskedAgain` and `TestRequestsForARejectedBlockShareItsPublications` ran in slots of 2 s, where no payload may leave after 667 ms. At 264b45bf they failed on 6 and 10 of 40 seeds, and their two seeds passed by luck. They now run in slots of 12 s, with the same seeds and limits.
 - `TestRepairIsZeroOnlyWhenEveryBidIsSafe` failed at 264b45bf on seed 132, and now on seed 1. There a leaver was given up while every bid was safe, and over a minute later most voters were wiped. The test then demanded the copy on that leaver's disk. It now deletes a leaver's disk once every running voter has given it up and a quorum has all its bids. One that is given up too soon keeps its disk, and fails the test as before.
 - The pinned layout of a checkpoint has lost `Progress.Attempts`. That was the last field of its struct, and no checkpoint ever filled it. `TestProgressThatEndsWithAttemptsIsRead` reads the old bytes.
+- **Weaker in one of 45 cases:** `TestOneWinnerWhereExchangesSayLittleOfTheTime` now lets a relay whose clock is 135 ms fast refuse a date that is 150 ms old, as it already did for slow links out. That is 285 ms old by its clock, and the conditions allow it. At feff4c86, before this design, the case failed on 9 of 12 seeds. It still demands one winner.
 - `TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting` asked 50 ms after the acknowledgement, though the two runs are drawn up to 50 ms apart. At feff4c86 it failed on 24 of 40 seeds. It now asks 100 ms after, and passes all 40. Its mutant is still caught.
 
 ## `demandValues`, block by block

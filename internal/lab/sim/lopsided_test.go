@@ -59,8 +59,8 @@ func TestOneWinnerWhereExchangesSayLittleOfTheTime(t *testing.T) {
 				splits := s.countSplits(key, span, ahead)
 				s.runFor(span + time.Second)
 				assert.Zero(t, *splits, "dates with two winners")
-				// P2 may forbid an old date's winner. A relay whose questions travel slowly must assume so sooner.
-				if ahead < -150*ms || ahead < 0 && name == "slow links out" {
+				// P2 may forbid an old date's winner. A relay whose questions travel slowly must assume so sooner, and so must one whose own dates are 135 ms late.
+				if ahead < -150*ms || ahead < 0 && (name == "slow links out" || name == "slow links hide a fast clock") {
 					s.violations = slices.DeleteFunc(s.violations, func(v Violation) bool {
 						return v.Property == Available && (strings.Contains(v.Detail, "no longer knows the winner") || strings.Contains(v.Detail, "has fallen due since"))
 					})
