@@ -56,7 +56,16 @@ These are simulated. Each cell has the requests that healthy relays refused, and
 
 | | Requests | Before | Now |
 |---|---|---|---|
-FAULTS
+| Healthy, in a burst | 2,400 | 0, 61 | 0, 11 |
+| Four relays of 40 crash | 2,160 | 0, 118 | 0, 67 |
+| The entry relay is killed or frozen as a bid of 1 MB is on its way | 17,000 each | 0, 106 | 0, 94 |
+| It is cut off | 17,000 | 0, 106 | 0, 151 |
+| Its region is killed or frozen | 15,000 each | 0, 158 | 0, under 130 |
+| Its region is cut off | 15,000 | 0, 156 | **16**, 129 |
+| Another region is killed or frozen | 15,000 each | 0, 161 | 0, 106 |
+| Two regions die | 17,700 | 0, 163 | 0, 154 |
+| A cut leaves a bare quorum as a bid is stored | 7,500 | 21, 164 | **57, 248** |
+| The faults of `selling`, in 800 slots on the same 40 seeds. No slot went unsold | 77,000 | 12 | 13 |
 
 With three regions, links of up to 349 ms there and back to the nearest quorum refused nothing. At 375 ms, 19 of 1,440 were refused for want of freshness. `tollgate doctor` fails such a relay, and names its links.
 
