@@ -106,6 +106,8 @@ type Bid struct {
 	Sequence uint64
 	// Void is for a bid with a sequence whose block cannot be sent. It gets BadPayload, and ends only the earlier bids that are worth more. It needs Terms.Void.
 	Void bool
+	// Standby says that another relay has this firm bid too, and should be the one to upload it. See Standbys.
+	Standby bool
 	// Pieces returns the submission as Cut divides it. It is called at most
 	// once, and holds up the connection's other uploads while it runs. The
 	// pieces must not change afterwards.

@@ -1,10 +1,12 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
@@ -26,14 +28,15 @@ var (
 
 // Client is one connection to one relay. It is safe for concurrent use.
 type Client struct {
-	conn     *stream.Conn
-	dialer   Dialer
-	relayURL string
-	key      *SecretKey
-	uploads  *uploader
-	stop     context.CancelCauseFunc
-	done     chan struct{}
-	terms    Terms
+	conn           *stream.Conn
+	dialer         Dialer
+	relayURL       string
+	key            *SecretKey
+	uploads        *uploader
+	stop           context.CancelCauseFunc
+	done           chan struct{}
+	terms          Terms
+	startMeasuring func()
 	// named is the last auction that the relay named. Only the reader uses it.
 	named stream.Auction
 
@@ -42,6 +45,9 @@ type Client struct {
 	unanswered map[uint64]*offer
 	auctions   stream.Auctions
 	err        error
+	// Each of these is zero until it is known.
+	lead, roundTrip time.Duration
+	lastBidAt       time.Time
 }
 
 func start(conn *stream.Conn, welcome stream.Answer, dialer Dialer, relayURL string, key *SecretKey) *Client {
@@ -53,6 +59,7 @@ func start(conn *stream.Conn, welcome stream.Answer, dialer Dialer, relayURL str
 		terms:      terms,
 		unanswered: make(map[uint64]*offer),
 	}
+	c.startMeasuring = sync.OnceFunc(func() { go c.measure(ctx) })
 	go c.uploads.run(ctx)
 	go func() {
 		c.fail(conn.Serve(ctx, func(record stream.Record) error { return c.handle(ctx, record) }, func() {}))
@@ -99,7 +106,24 @@ func (c *Client) ParentRoots(slot Slot, parent Hash) []Hash {
 }
 
 // Ping waits until the relay shows that it is still reading the stream.
-func (c *Client) Ping(ctx context.Context) error { return c.conn.Ping(ctx) }
+func (c *Client) Ping(ctx context.Context) error {
+	sent := time.Now()
+	if err := c.conn.Ping(ctx); err != nil {
+		return err
+	}
+	took := max(time.Since(sent), 1)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.roundTrip = min(cmp.Or(c.roundTrip, took), took)
+	return nil
+}
+
+// RoundTrip returns the time of the quickest ping so far, or zero.
+func (c *Client) RoundTrip() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.roundTrip
+}
 
 // Done is closed once the connection has ended and every bid has had its
 // answer or an error.
@@ -142,6 +166,7 @@ func (c *Client) sendBid(bid *Bid, produce producer, answered func(Answer, error
 		return nil
 	}
 	offered.Pessimistic = bid.Pessimistic && c.terms.Pessimistic
+	offered.Standby = bid.Standby && c.way().Lead > 0 // an earlier release would refuse the flag
 	if c.terms.Roots {
 		offered.ParentRoot = bid.ParentRoot
 	}
@@ -176,6 +201,9 @@ func (c *Client) send(record stream.Record, slot Slot, produce producer, answere
 	if err := c.conn.Queue(record); err != nil {
 		return err
 	}
+	if record.Kind == stream.KindBid {
+		c.lastBidAt = time.Now()
+	}
 	c.unanswered[c.lastID] = &offer{id: c.lastID, slot: slot, isBid: record.Kind == stream.KindBid, produce: produce, answered: answered}
 	return nil
 }
@@ -204,6 +232,8 @@ func (c *Client) handle(ctx context.Context, record stream.Record) error {
 	case stream.KindReceipt:
 		c.uploads.progress.update(gotReceipt)
 		return nil
+	case stream.KindLead:
+		return c.handleLead(record)
 	case stream.KindAuction:
 		return c.handleAuction(record)
 	case stream.KindTop:

@@ -35,6 +35,8 @@ type flight struct {
 	refusal *auction.Refusal
 	// began is by the clock of the first stream tried.
 	began time.Duration
+	// standbys are among its first relays.
+	standbys []*builder.Client
 	// spare was tried because the others were late.
 	spare *stream
 
@@ -68,6 +70,7 @@ func (a *account) forward(ctx context.Context, bid builder.Bid, o *offer) error 
 
 func (f *flight) fly(ctx context.Context) error {
 	a := f.account
+	f.standbys = f.chooseStandbys()
 	for range a.sendTo {
 		f.tryNext()
 	}
@@ -101,6 +104,25 @@ func (f *flight) fly(ctx context.Context) error {
 	return f.refusal
 }
 
+// chooseStandbys goes by the sound streams that the bid is about to be sent on.
+func (f *flight) chooseStandbys() (standbys []*builder.Client) {
+	if f.account.sendTo == 1 {
+		return nil
+	}
+	var clients []*builder.Client
+	for _, s := range f.account.streams() {
+		if len(clients) < f.account.sendTo && f.offer.suits(s) && s.trouble() == nil {
+			clients = append(clients, s.Client)
+		}
+	}
+	for i, standsBy := range builder.Standbys(clients...) {
+		if standsBy {
+			standbys = append(standbys, clients[i])
+		}
+	}
+	return standbys
+}
+
 func (f *flight) whyUntried() error {
 	if len(f.account.streams()) > 0 {
 		return auction.Refuse(auction.Unavailable, "the builder's terms changed while the bid was on its way")
@@ -122,6 +144,7 @@ func (f *flight) end(cause error) error {
 // bidFor returns the bid as one relay is offered it.
 func (f *flight) bidFor(s *stream) builder.Bid {
 	bid := f.bid
+	bid.Standby = slices.Contains(f.standbys, s.Client)
 	bid.Pieces = func() ([]builder.Piece, error) {
 		pieces, err := f.bid.Pieces()
 		f.mu.Lock()

@@ -36,7 +36,7 @@ func (g *Gateway) Status() Status {
 			s, err := l.current()
 			if s != nil {
 				s.check()
-				row.InUse, row.RoundTripMs, err = slices.Contains(open[:min(len(open), a.sendTo)], s), s.shortestRoundTrip().Seconds()*1000, s.trouble()
+				row.InUse, row.RoundTripMs, err = slices.Contains(open[:min(len(open), a.sendTo)], s), s.RoundTrip().Seconds()*1000, s.trouble()
 			}
 			if err != nil {
 				row.Problem = err.Error()

@@ -45,7 +45,6 @@ type stream struct {
 	opened  time.Time
 
 	mu        sync.Mutex
-	roundTrip time.Duration // the shortest
 	pinged    time.Time
 	pinging   bool
 	asking    bool // for its status
@@ -71,7 +70,7 @@ func newStream(ctx context.Context, client *builder.Client, l *link) (*stream, e
 	defer cancel()
 	pinged := time.Now()
 	err := client.Ping(ctx)
-	return &stream{Client: client, link: l, network: network, opened: pinged, roundTrip: time.Since(pinged), blobs: map[auction.Slot]map[auction.Hash]bool{}}, err
+	return &stream{Client: client, link: l, network: network, opened: pinged, blobs: map[auction.Slot]map[auction.Hash]bool{}}, err
 }
 
 // check pings the relay, unless that was just done, and reports whether it has fallen silent.
@@ -118,12 +117,12 @@ func (s *stream) ping() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil {
-		s.pinging, s.roundTrip = false, min(s.roundTrip, time.Since(s.pinged))
+		s.pinging = false
 	}
 }
 
 func (s *stream) isSilent() bool {
-	progress, limit := s.Progress(), s.roundTrip+silenceLimit
+	progress, limit := s.Progress(), s.RoundTrip()+silenceLimit
 	if progress.Unread > 1 {
 		limit += lateChunks * min(cmp.Or(progress.ChunkTime, slowestChunk), slowestChunk)
 	}
@@ -149,12 +148,6 @@ func (s *stream) offer(bid builder.Bid, answered func(builder.Answer, error)) {
 	if err := s.Send(bid, hear); err != nil {
 		hear(builder.Answer{}, err)
 	}
-}
-
-func (s *stream) shortestRoundTrip() time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.roundTrip
 }
 
 // learn does not blame the relay for a bid whose body the gateway could not read.

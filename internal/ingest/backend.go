@@ -93,6 +93,8 @@ type Offer struct {
 	MakesDeltas bool
 	// Sequence is zero for a firm bid.
 	Sequence uint64
+	// Standby is set if the sender has given the bid to a relay that is better placed.
+	Standby bool
 	// Throttle paces the check of the signature. It is nil if Authenticated.
 	Throttle web.Throttle
 	// Fetch reads the payload, or a delta of it, from the sender. Every piece's name is its hash.

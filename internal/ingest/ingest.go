@@ -21,6 +21,7 @@ import (
 // API is the builders' endpoints.
 type API struct {
 	opened  atomic.Pointer[stream.Auctions]
+	lead    atomic.Int64
 	backend Backend
 	mux     *web.Mux
 	top     *topFeed

@@ -49,6 +49,7 @@ type session struct {
 	end       context.CancelCauseFunc
 	evict     func(error) // end, unless the builder is listed
 	records   int
+	toldLead  time.Duration
 	batch     []*Offer // read, and not yet handed over
 
 	waiting silence.Waiting
@@ -170,7 +171,7 @@ func (s *session) admit(ctx context.Context, record stream.Record) error {
 	}
 	offer := &Offer{
 		Trace: trace, ParentRoot: offered.ParentRoot, Trustless: offered.Trustless, Sender: s.sender, Network: s.network, Authenticated: true, Sequence: offered.Sequence,
-		MakesDeltas: offered.MakesDeltas, Pessimistic: offered.Pessimistic, Void: offered.Void, FindRoot: s.rootFinder(id, slot),
+		MakesDeltas: offered.MakesDeltas, Pessimistic: offered.Pessimistic, Void: offered.Void, Standby: offered.Standby, FindRoot: s.rootFinder(id, slot),
 		Fetch: func(ctx context.Context, arrived func(payload.Piece)) (payload.Payload, error) {
 			ctx, cancel := silence.Watch(ctx, s.chunks.Load, func() bool { return s.api.sessions.waitsElsewhere(s, bid) })
 			defer cancel()
@@ -218,6 +219,7 @@ func (s *session) handOver(ctx context.Context) {
 		s.api.backend.Bid(ctx, s.batch...)
 		clear(s.batch)
 		s.batch = s.batch[:0]
+		s.tellLead()
 	}
 }
 

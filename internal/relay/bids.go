@@ -69,7 +69,7 @@ func (r *Relay) eventFor(ctx context.Context, offer *ingest.Offer, arrived time.
 	return node.Offer{
 		Request: r.driver.newRequest(now.Mono-time.Since(arrived), r.listenerFor(ctx, offer, arrived)),
 		Key:     offer.Trace.Key(), Rank: offer.Trace.Rank(), ParentRoot: offer.ParentRoot, Refusal: refusal,
-		Sender: offer.Sender, Network: offer.Network, Listed: listed, Authenticated: offer.Authenticated, Sequence: offer.Sequence,
+		Sender: offer.Sender, Network: offer.Network, Listed: listed, Authenticated: offer.Authenticated, Sequence: offer.Sequence, Standby: offer.Standby,
 	}
 }
 

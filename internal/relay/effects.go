@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/collateral"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
@@ -90,6 +91,8 @@ func (r *Relay) perform(effect host.Effect) {
 		r.slots.Opened(e.Opening)
 		r.verdicts.Opened(e.Opening.Key, eth.ParentRootOf(e.Opening))
 		r.proposers.Opened(e.Opening)
+	case admission.Lead:
+		r.ingest.SetLead(e.Time)
 	case replication.InFlight:
 		r.simulations.InFlight(e.Bid)
 	case window.Learned:

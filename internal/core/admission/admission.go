@@ -40,6 +40,9 @@ type Gossip interface {
 // Replicator is where admitted bids go.
 type Replicator interface {
 	Bar(auction.Key) *auction.Rank
+	Underway(auction.Key, *auction.Rank) bool
+	Lead() time.Duration
+	MissesARegion() bool
 	Choose(auction.Slot) placement.Placement
 	TransferTime(bytes int) time.Duration
 	Striped(placement.Placement) bool
@@ -78,6 +81,9 @@ type Admission struct {
 	byRank, byDeadline *offers
 	uploading          map[host.RequestID]*waiting
 	queues             []*queue
+	// standbys are in order of arrival, and may have left their queues.
+	standbys []standby
+	lead     lead
 	// beaten are the unread offers whose refusal waits for a quorum's news, in order of arrival.
 	beaten   []*beaten
 	beatenOf map[accountName]int
@@ -111,7 +117,7 @@ func New(h *host.Host, config Config) *Admission {
 	for class := range a.pools {
 		a.pools[class] = newPool()
 	}
-	a.scheduler = scheduler{flights: flights{Host: h, transferTime: config.Replicator.TransferTime}, bar: config.Replicator.Bar, strangersDisk: &a.strangersDisk}
+	a.scheduler = scheduler{flights: flights{Host: h, transferTime: config.Replicator.TransferTime}, bar: config.Replicator.Bar, underway: config.Replicator.Underway, strangersDisk: &a.strangersDisk}
 	return a
 }
 
@@ -148,6 +154,7 @@ func (a *Admission) Receive(from host.Route, m message.Message) {
 // Tick refuses the bids that have waited in vain, and moves the rest along.
 func (a *Admission) Tick() {
 	a.Heard()
+	a.takeOver()
 	if a.byRank.Len() > 0 {
 		a.placeEarly()
 		for _, q := range a.queues {

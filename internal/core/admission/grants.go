@@ -36,7 +36,7 @@ func (a *Admission) firmContender(q *queue) (best *waiting) {
 			q.heads[class].Descend(consider)
 		}
 	}
-	if best == nil || a.config.Replicator.Bar(q.key).Beats(&best.Rank) {
+	if best == nil || a.isHeldBack(best) {
 		return nil
 	}
 	return best
@@ -62,8 +62,8 @@ func (a *Admission) advance(q *queue) {
 	}
 	q.unansweredSince = min(q.unansweredSince, a.Now)
 	silence := a.Now - q.unansweredSince
-	// A stranger waits for a grant, which alone tells a follower what strangers have stored elsewhere.
-	if a.lent && best.account.class != stranger || silence > schedulerSilence+a.Peers.Backlog() && a.Now >= q.nextUnasked {
+	// A stranger waits for a grant, which alone tells a follower what strangers have stored elsewhere. So does a bid that may be underway.
+	if a.lent && best.account.class != stranger && !best.Standby || silence > schedulerSilence+a.Peers.Backlog() && a.Now >= q.nextUnasked {
 		q.nextUnasked = a.Now + probeAfter
 		a.useGrant(best)
 		a.advance(q)

@@ -30,6 +30,8 @@ type Offer struct {
 	Listed, Authenticated bool
 	// Sequence is zero for a firm bid.
 	Sequence uint64
+	// Standby is set if the builder has sent it to a relay that is better placed.
+	Standby bool
 	// Refusal is set if the relay has ruled the bid out already.
 	Refusal *auction.Refusal
 }
@@ -46,6 +48,8 @@ type waiting struct {
 	upload         *replication.Upload
 	// aside is set while its slowness alone makes its key a suspect.
 	aside bool
+	// standsBy is set until that relay should have been heard to launch it.
+	standsBy bool
 	// launched is set while the scheduler counts its bytes, which go to these holders.
 	launched bool
 	holders  placement.Placement
@@ -108,7 +112,7 @@ type lane struct {
 
 func (l *lane) bestFirm() *waiting {
 	for _, w := range slices.Backward(l.offers) {
-		if w.Sequence == 0 {
+		if w.Sequence == 0 && !w.standsBy {
 			return w
 		}
 	}

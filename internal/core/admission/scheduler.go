@@ -40,6 +40,7 @@ func (w *want) precedes(other *want) bool {
 type scheduler struct {
 	flights
 	bar           func(auction.Key) *auction.Rank
+	underway      func(auction.Key, *auction.Rank) bool
 	strangersDisk *meter
 	// wants has the auction that has waited longest first.
 	wants []want
@@ -118,7 +119,9 @@ func (s *scheduler) onReceipt(m *message.Receipt) {
 // grant lets the relay with an auction's best bid go ahead, if there is room. While nobody waits and
 // little is in flight, it lends the next grant ahead, so that a bid in a quiet auction waits for no round trip.
 func (s *scheduler) grant() {
-	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return s.Now-w.at > wantLife || s.bar(w.Key).Beats(&w.Rank) })
+	s.wants = slices.DeleteFunc(s.wants, func(w want) bool {
+		return s.Now-w.at > wantLife || s.bar(w.Key).Beats(&w.Rank) || !w.Replaceable && s.underway(w.Key, &w.Rank)
+	})
 	s.forget()
 	next, _ := s.next(s.list)
 	calm := s.uploads(s.list) == 0 && len(s.wants) == 0 && s.reached(max(next, s.betEnds()))

@@ -35,6 +35,7 @@ var (
 // Offer takes in a builder's bid, of which nothing has been checked yet.
 func (a *Admission) Offer(offer Offer) {
 	a.Counts.Offers++
+	a.tellLead()
 	if offer.Sequence != 0 && !a.replace(&offer) {
 		return
 	}
@@ -70,6 +71,7 @@ func (a *Admission) take(offer Offer, arrived time.Duration) {
 	q, w := a.queueFor(offer.Key), &waiting{Offer: offer, account: a.accountOf(&offer), arrived: arrived}
 	room := a.hasRoom(w.account)
 	a.count(w.account, +1)
+	a.standBy(w)
 	a.add(q, w)
 	if !room {
 		// A builder with no room loses its lowest bid, and not its best.

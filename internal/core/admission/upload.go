@@ -157,7 +157,7 @@ func (a *Admission) Validated(request host.RequestID, upload replication.Upload,
 		}
 	}
 	q := a.queueFor(w.Key)
-	if q != nil && refusal == nil && w.launched && a.screen(&w.Offer) == nil && !a.config.Replicator.Bar(w.Key).Beats(&w.Rank) {
+	if q != nil && refusal == nil && w.launched && a.screen(&w.Offer) == nil && !a.isHeldBack(w) {
 		a.replicate(w)
 		return
 	}

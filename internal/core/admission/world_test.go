@@ -69,6 +69,9 @@ func (*relay) WhyUnplaced(auction.Key, auction.Hash, *auction.Rank) *auction.Ref
 func (*relay) WhyAbandoned(auction.Key) *auction.Refusal { return auction.ParentGone }
 func (*relay) WhyStale() *auction.Refusal                { return auction.NoMajority }
 func (r *relay) Bar(auction.Key) *auction.Rank           { return &r.bar }
+func (*relay) Underway(auction.Key, *auction.Rank) bool  { return false }
+func (*relay) Lead() time.Duration                       { return 0 }
+func (*relay) MissesARegion() bool                       { return false }
 func (*relay) Choose(auction.Slot) placement.Placement   { return placement.At(0) }
 func (*relay) Striped(holders placement.Placement) bool  { return holders != nil }
 

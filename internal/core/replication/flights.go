@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
 
 const (
@@ -53,6 +54,24 @@ func (r *Replicator) isFutile(f *facts) bool {
 func (r *Replicator) Bar(key auction.Key) *auction.Rank {
 	return r.best(key, func(f *facts) bool { return r.Now-f.firstAt < parkLimit+r.Peers.Backlog() })
 }
+
+// Underway reports whether the very bid that has a rank has been launched, and may yet be stored by its date. Launching it again
+// would gain nothing: whatever way a second copy took, the first could have taken.
+func (r *Replicator) Underway(key auction.Key, rank *auction.Rank) bool {
+	return rank.Beats(r.storedRank(key)) && slices.ContainsFunc(r.inFlight, func(f *facts) bool {
+		if f.bid.Rank != *rank || f.bid.Key != key || f.bid.Pledged || r.Now-f.firstAt >= parkLimit {
+			return false
+		}
+		date := r.stamps.DateOf(f.bid.StepID())
+		return date != nil && !r.Due(r.Now+date.At.Time()+host.LateTimer-r.NetworkTime)
+	})
+}
+
+// Lead returns how long a bid that is found valid here takes to be served everywhere.
+func (r *Replicator) Lead() time.Duration { return r.soonest() }
+
+// MissesARegion reports whether any seems lost.
+func (r *Replicator) MissesARegion() bool { return r.stamps.Silent() != 0 }
 
 // overtaken reports whether a better bid is stored, or still being tried.
 func (r *Replicator) overtaken(bid *auction.Bid) bool {

@@ -22,10 +22,12 @@ type Bid struct {
 	Pessimistic bool
 	// Void, with a sequence, says that the trace has no block behind it.
 	Void bool
+	// Standby, with no sequence, says that a relay which is better placed has the bid too.
+	Standby bool
 }
 
 // A byte of flags follows the root, unless none is set.
-const rootSignedFlag, trustlessFlag, makesDeltasFlag, replaceableFlag, pessimisticFlag, voidFlag = 1, 2, 4, 8, 16, 32
+const rootSignedFlag, trustlessFlag, makesDeltasFlag, replaceableFlag, pessimisticFlag, voidFlag, standbyFlag = 1, 2, 4, 8, 16, 32, 64
 
 // Record encodes the bid, which has yet to be given its ID.
 func (b Bid) Record() Record {
@@ -48,6 +50,9 @@ func (b Bid) Record() Record {
 	if b.Sequence != 0 {
 		return Record{Kind: KindBid, Body: slices.Concat(b.SignedTrace, b.ParentRoot[:], order.AppendUint64([]byte{flags | replaceableFlag}, b.Sequence))}
 	}
+	if b.Standby {
+		flags |= standbyFlag
+	}
 	if flags != 0 {
 		return Record{Kind: KindBid, Body: slices.Concat(b.SignedTrace, b.ParentRoot[:], []byte{flags})}
 	}
@@ -63,7 +68,7 @@ func SplitBid(body []byte) Bid {
 	var flags byte
 	var sequence uint64
 	switch {
-	case len(body) == flagsAt+1 && body[flagsAt]&^pessimisticFlag < replaceableFlag:
+	case len(body) == flagsAt+1 && body[flagsAt]&^(pessimisticFlag|standbyFlag) < replaceableFlag:
 		flags = body[flagsAt]
 	case len(body) == flagsAt+1+8 && (body[flagsAt]&^(pessimisticFlag|voidFlag))/replaceableFlag == 1:
 		if flags, sequence = body[flagsAt], order.Uint64(body[flagsAt+1:]); sequence == 0 || sequence > auction.MaxSequence {
@@ -75,6 +80,6 @@ func SplitBid(body []byte) Bid {
 	return Bid{
 		SignedTrace: body[:submission.SignedTraceSize], ParentRoot: auction.Hash(body[submission.SignedTraceSize:]),
 		RootSigned: flags&rootSignedFlag != 0, Trustless: flags&trustlessFlag != 0, Sequence: sequence, MakesDeltas: flags&makesDeltasFlag != 0,
-		Pessimistic: flags&pessimisticFlag != 0, Void: flags&voidFlag != 0,
+		Pessimistic: flags&pessimisticFlag != 0, Void: flags&voidFlag != 0, Standby: flags&standbyFlag != 0,
 	}
 }

@@ -129,6 +129,8 @@ func (e *examples) bids(t *testing.T, builder *bls.SecretKey) {
 		Builder: trace.Builder, FeeRecipient: trace.FeeRecipient, Value: trace.Value,
 	}
 	e.record("bid_with_root", Record{Kind: KindBid, ID: 1, Body: Bid{SignedTrace: trace.Append(nil), ParentRoot: filled(0xaa)}.Record().Body})
+	e.record("lead", LeadRecord(112*time.Millisecond))
+	e.record("standby", Record{Kind: KindBid, ID: 1, Body: Bid{SignedTrace: trace.Append(nil), Standby: true}.Record().Body})
 	e.record("auction", Auction{Key: auction.Key{Slot: slot, Parent: trace.Parent, Attributes: filled(0x99)}, ParentRoot: filled(0xaa)}.Record())
 	e.record("top", Record{Kind: KindTop, Body: top.Bytes()})
 

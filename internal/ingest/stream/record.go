@@ -39,6 +39,8 @@ const (
 	// KindWhichRoot asks on which of some parent beacon roots a bid is built, if the hello allowed that. Its body is a WhichRoot.
 	// The reply is an upload of one piece: that root, or zeros.
 	KindWhichRoot Kind = 0x0b
+	// KindLead says how well the relay is placed, and that a bid may ask it to stand by. See LeadRecord.
+	KindLead Kind = 0x0c
 )
 
 // Records that the builder sends.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest/stream"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -23,6 +24,34 @@ var key = eth.KeyFromSeed([]byte("a builder"))
 func TestRecordLayout(t *testing.T) {
 	record := stream.Answer{Code: stream.Saved}.Record(0x0102)
 	require.Equal(t, "\x02"+"\x02\x01\x00\x00\x00\x00\x00\x00"+"\x06\x00\x00\x00"+"saved ", string(record.Append(nil)))
+}
+
+func TestOnlyAFirmBidStandsBy(t *testing.T) {
+	bid := stream.Bid{SignedTrace: make([]byte, submission.SignedTraceSize), Pessimistic: true, MakesDeltas: true, Standby: true}
+	require.Equal(t, bid, stream.SplitBid(bid.Record().Body))
+	bid.Sequence = 1
+	body := bid.Record().Body
+	require.False(t, stream.SplitBid(body).Standby)
+	body[len(body)-9] |= 64
+	require.Equal(t, stream.Bid{SignedTrace: body}, stream.SplitBid(body))
+}
+
+func TestWhichRelaysStandBy(t *testing.T) {
+	const ms = time.Millisecond
+	way := func(lead, roundTrip, idle time.Duration) stream.Way {
+		return stream.Way{Lead: lead, RoundTrip: roundTrip, Idle: idle}
+	}
+	for name, c := range map[string]struct {
+		ways []stream.Way
+		want []bool
+	}{
+		"all but the best placed":    {[]stream.Way{way(140*ms, ms, time.Second), way(110*ms, ms, time.Second), way(110*ms, ms, time.Second)}, []bool{true, false, true}},
+		"distance counts":            {[]stream.Way{way(140*ms, ms, time.Second), way(110*ms, 65*ms, time.Second)}, []bool{false, true}},
+		"only far ones in a race":    {[]stream.Way{way(140*ms, ms, ms), way(110*ms, ms, ms), way(110*ms, 65*ms, ms)}, []bool{false, false, true}},
+		"none that has told no lead": {[]stream.Way{way(0, ms, time.Second), way(160*ms, ms, time.Second)}, []bool{false, false}},
+	} {
+		require.Equal(t, c.want, stream.Standbys(c.ways), name)
+	}
 }
 
 func TestTopBidLayout(t *testing.T) {
@@ -93,6 +122,7 @@ func FuzzMessage(f *testing.F) {
 		stream.Answer{Code: auction.Malformed, Detail: "cut short"}.Record(1),
 		stream.MissingRecord(2, []int{0, payload.MaxPieces - 1}),
 		stream.Auction{ParentRoot: auction.Hash{1}}.Record(),
+		stream.LeadRecord(time.Second),
 		{Kind: stream.KindTop, Body: top.Bytes()},
 	} {
 		f.Add(record.Append(nil))
@@ -120,6 +150,9 @@ func requireBodyRoundTrips(t *testing.T, body []byte) {
 		require.Equal(t, body, offer.Record().Body)
 	}
 	require.True(t, bytes.HasPrefix(body, stream.SplitBid(body).SignedTrace))
+	if lead, err := stream.ParseLead(body); err == nil && !bytes.Equal(body, []byte{0, 0}) {
+		require.Equal(t, body, stream.LeadRecord(lead).Body)
+	}
 	if named, err := stream.ParseAuction(body); err == nil {
 		require.Equal(t, body, named.Record().Body)
 	}

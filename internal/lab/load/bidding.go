@@ -127,6 +127,10 @@ func (b *bidding) awaited(o *offer) *sync.WaitGroup {
 }
 
 func (b *bidding) send(ctx context.Context, o *offer) {
+	var standbys []bool
+	if b.config.Traffic.Standby && len(o.links) > 1 {
+		standbys = builder.Standbys(clientsOf(o.links)...)
+	}
 	for i, relay := range o.Relays {
 		a := &attempt{offer: o, relay: relay, record: b.newRecord(o, relay)}
 		b.begin(a)
@@ -134,7 +138,9 @@ func (b *bidding) send(ctx context.Context, o *offer) {
 			go func() { b.end(a, b.submit(ctx, a)) }()
 			continue
 		}
-		o.links[i].send(a.streamedBid(ctx), func(answer builder.Answer, err error) {
+		streamed := a.streamedBid(ctx)
+		streamed.Standby = standbys != nil && standbys[i]
+		o.links[i].send(streamed, func(answer builder.Answer, err error) {
 			if err == nil && answer.Code != builder.Saved {
 				err = asOutbid(&auction.Refusal{Code: answer.Code, Detail: answer.Detail})
 			}

@@ -70,6 +70,13 @@ func (l *link) connect(ctx context.Context, config *Config, r route) error {
 	return client.Err()
 }
 
+func clientsOf(links []*link) (clients []*builder.Client) {
+	for _, l := range links {
+		clients = append(clients, l.state.Load().client)
+	}
+	return clients
+}
+
 // send offers a bid without waiting. It calls answered exactly once.
 func (l *link) send(bid builder.Bid, answered func(builder.Answer, error)) {
 	state := l.state.Load()

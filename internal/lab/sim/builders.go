@@ -61,6 +61,8 @@ type bid struct {
 	entry     *relay
 	// origin, if set, is in the region from which its builder sends it to every relay.
 	origin *relay
+	// standbys are those of its relays that are asked to stand by.
+	standbys []*relay
 	// syncedAt lists the relays whose disks have ever had it, and durableAt those that had it as a valid bid.
 	syncedAt, durableAt []*relay
 	// ackedAt is the first acknowledgement, or never.
@@ -188,7 +190,7 @@ func (w *world) offer(b *bid, r *relay) {
 	p.ask(bidder, func(request host.RequestID) node.Event {
 		return node.Offer{
 			Request: request, Key: b.Key.Bare(), Rank: b.Rank, ParentRoot: root, Sender: b.sender, Network: b.network,
-			Listed: b.listed(), Authenticated: !b.wholeBody, Sequence: sequence, Refusal: b.unfit,
+			Listed: b.listed(), Authenticated: !b.wholeBody, Sequence: sequence, Standby: slices.Contains(b.standbys, r), Refusal: b.unfit,
 		}
 	})
 }
@@ -209,9 +211,17 @@ func (w *world) planBids(slot auction.Slot, opensAt, askAt time.Duration) {
 	for range pick(w.dice, 0, 3, 12) {
 		w.at(max(opensAt, askAt-w.upTo(300*ms)), func() { w.bidAtRandom(slot) })
 	}
+	if w.standbys {
+		w.planStandbys(slot, opensAt, askAt)
+	}
 	if w.pledges && w.chance(0.6) {
 		w.at(max(opensAt, askAt-w.upTo(600*ms)), func() { w.pledgeInvalid(slot) })
 	}
+}
+
+// price rises with noise, in steps coarse enough to tie.
+func (w *world) price(slot auction.Slot) uint64 {
+	return uint64((w.now-w.slotStart(slot-1)+w.upTo(100*ms))/(20*ms)) + 1
 }
 
 func (w *world) bidAtRandom(slot auction.Slot) {
@@ -219,8 +229,7 @@ func (w *world) bidAtRandom(slot auction.Slot) {
 	if w.chance(0.2) {
 		key = pick(w.dice, w.chain.parents[slot]...)
 	}
-	// Values rise with noise, in steps coarse enough to tie.
-	wei := uint64((w.now-w.slotStart(slot-1)+w.upTo(100*ms))/(20*ms)) + 1
+	wei := w.price(slot)
 	builder, flaw := w.random.IntN(honestBuilders), (*auction.Refusal)(nil)
 	if w.chance(w.junkRate) {
 		wei, builder, flaw = wei*1000, honestBuilders+w.random.IntN(hostileBuilders), pick(w.dice, flaws...)

@@ -85,7 +85,7 @@ func (t Trial) Run() (Figures, error) {
 	if err != nil {
 		return Figures{}, err
 	}
-	m := &meter{world: w, trial: t, reached: map[*bid]int{}, sent: make([]int, len(w.relays))}
+	m := &meter{world: w, trial: t, sentAt: map[int]time.Duration{}, reached: map[*bid]int{}, sent: make([]int, len(w.relays))}
 	w.ledger.onLeading = m.noteLeading
 	w.play(func() {
 		w.startAll()
@@ -100,6 +100,8 @@ func (t Trial) Run() (Figures, error) {
 type meter struct {
 	*world
 	trial Trial
+	// sentAt is when each builder last streamed a bid to several relays.
+	sentAt map[int]time.Duration
 	// records are the slot's best bids so far, and passed says how many of them each relay has reached.
 	records []*bid
 	passed  []int
@@ -207,10 +209,17 @@ func (m *meter) bid(key auction.Key, planned traffic.Bid) {
 	} else if survives && (len(m.records) == 0 || b.Rank.Beats(&m.records[len(m.records)-1].Rank)) {
 		m.records = append(m.records, b)
 	}
+	var entries []*relay
 	for _, entry := range planned.Relays {
 		if origin := planned.Origin(entry); origin != entry {
 			b.origin = m.relays[origin]
 		}
+		entries = append(entries, m.relays[entry])
+	}
+	if m.trial.Traffic.Standby && !b.wholeBody && len(entries) > 1 {
+		b.standbys, m.sentAt[planned.Builder] = m.standbysOf(b, entries, m.now-m.sentAt[planned.Builder]), m.now
+	}
+	for _, entry := range planned.Relays {
 		m.after(m.costs.hop+m.wayIn(b, m.relays[entry]), func() { m.offer(b, m.relays[entry]) })
 	}
 }

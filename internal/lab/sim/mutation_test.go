@@ -37,6 +37,13 @@ var stories = map[string]string{
 	"the echo of a bid that is never stored falls":                  "TestTheEchoOfABidThatCannotBeStoredFalls",
 	"a voter that starts is silent for longer than any lead":        "TestOneWinnerWhereExchangesSayLittleOfTheTime",
 
+	"a relay stands by when it is asked to":         "TestOnlyTheBestPlacedRelayLaunchesABidAndAllAnswer",
+	"a standby waits to be outbid":                  "TestOnlyTheBestPlacedRelayLaunchesABidAndAllAnswer",
+	"a standby takes over if it hears of no launch": "TestAStandbyTakesOverFromARelayThatNeverLaunches",
+	"a standby takes over once a date is missed":    "TestAStandbyTakesOverFromARelayWhoseCopiesAreLate",
+	"a standby waits for no lost region":            "TestNobodyStandsByWhileARegionIsLost",
+	"a bid that is underway is not launched again":  "TestAnUnmarkedBidThatIsUnderwayIsNotLaunchedAgain",
+
 	"a root is a parent of its own only on a quorum's word": "TestALateBlocksParentIsNotSoldOnOneNodesWrongAttributes",
 	"a refusal with no room for a ceiling is not final":     "TestARefusedLoweringEndsABidOnAParentThatOnlyItsOwnRelayKnows",
 	"a reply has the steps beneath a pledge":                "TestAStreamDropsAReplacedBidThoughAPledgeHidesItsReplacement",

@@ -84,6 +84,8 @@ func (r *relay) whenMono(reading time.Duration) time.Duration {
 
 // process is one run of the relay program. It does for a node what package relay does.
 type process struct {
+	// lead is what it has told builders.
+	lead time.Duration
 	*relay
 	node      *membership.Epochs
 	terms     []membership.Epoch
@@ -309,6 +311,8 @@ func (p *process) perform(effect host.Effect) {
 			p.world.replacements.steps[e.Bid.StepID()] = p.world.ledger.find(e.Bid)
 		}
 		p.learnBlobs(p.world.ledger.find(e.Bid))
+	case admission.Lead:
+		p.lead = e.Time
 	case replication.InFlight:
 		if p.Voter && !e.Bid.Pledged {
 			p.world.simulators[p.Region].line.Valid(p.world.now, e.Bid.Key, e.Bid.Rank)

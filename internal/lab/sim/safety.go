@@ -107,6 +107,7 @@ func (w *world) checkBidAnswer(p *process, b *bid, a host.Answer) {
 	b.refusal = a.Refusal
 	switch {
 	case a.Refusal == nil:
+		w.count("bid: saved")
 		w.checkAck(p, b)
 	case saysBeaten(a.Refusal):
 		w.checkOutbid(p, b, a.Refusal)

@@ -78,6 +78,8 @@ type Settings struct {
 	BigRegions  int     `toml:"big_regions"`
 	// SameBidShare of a big builder's bids go to all its regions at once.
 	SameBidShare float64 `toml:"same_bid_share"`
+	// Standby has builders ask all but one of those relays to stand by, as the Go client can.
+	Standby bool `toml:"standby"`
 	// FarTwins has such a bid start in one of those regions, and reach the others over the links.
 	FarTwins bool `toml:"far_twins"`
 	// StrongBuilderIn, if set, is the one region of the first builder, which then outbids the rest.
@@ -212,7 +214,7 @@ type Probes struct {
 // Kestrel returns the headline workload.
 func Kestrel() Settings {
 	return Settings{
-		Builders: 300, BigBuilders: 3, BigShare: 0.7, BigRegions: 3, SameBidShare: 0.02,
+		Builders: 300, BigBuilders: 3, BigShare: 0.7, BigRegions: 3, SameBidShare: 0.02, Standby: true,
 		SteadyRate: 50, Steady: 8000, BurstRate: 10_000, Burst: 500, BurstEnd: 500,
 		Values: Tight, Drift: 0.04, TieShare: 0.002,
 		Payloads: Shared, Blobs: 9, BlobPool: 24, BlobsAhead: true, SharedBytes: 250_000, ChurnMin: 0.02, ChurnMax: 0.10,
