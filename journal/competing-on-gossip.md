@@ -10,6 +10,20 @@ So the first three turns still serve the slot's start, and the next five are spr
 The devnet's figure takes every moment of a slot's first 600 ms, with 100 ms for gossip. It compares the proposer's best with the best that any builder had sent by that moment, which is stricter than the 250 ms that a header's figure allows.
 In `osprey` the price rises 1% in 250 ms. So 99% needs a bid's path, gossip's 100 ms and half the gap between turns to add up to less than that.
 
+Gossip needs no agreement on a winner, so a turn now takes the best bid that is stored, and does not wait until that is visible.
+
+One run each of `osprey`, seed 1, four slots with no reorg, with 40 relays on one busy machine. A stake of 10 ETH has 10 or 11 turns, and one of 20 has all 16.
+
+| Build | Stake | Bid to everywhere, p50 | The bid's age, p50 | Share | At the slot's start | Against the best of 250 ms before |
+|---|---|---|---|---|---|---|
+| The old turns | 10 | 202 ms | 594 ms | 97.72% | 98.58% | 98.64% |
+| The new turns | 10 | 205 | 363 | 98.62% | 98.71% | 99.55% |
+| And the best stored bid | 10 | 190 | 304 | 79.82% | 74.28% | 80.57% |
+| The same | 20 | 188 | 289 | 98.92% | 98.95% | 99.84% |
+
+**The target of 99% is missed.** In the third run one slot had no bid for most of the time. That was probably the first, since a relay takes no turn for a slot and a half after it starts, but its history was not kept.
+The first build of the new turns got 97.66%, in a run so starved that bids took 355 ms to be everywhere.
+
 No real node has gossiped a bid, so the 100 ms is the scripted chain's guess.
 
 ## Signing ahead

@@ -102,7 +102,7 @@ func (v view) stored(echoed *auction.Bid) *auction.Bid {
 // latest returns the winner for a query that has no date.
 func (v view) latest(q Query) *auction.Bid {
 	if q.Firm {
-		v.lanes = nil
+		return v.register.Top() // gossip needs no agreement, and so need not wait until the bid is visible
 	} else if q.Passed {
 		best := v.bestPassed(v.unpledged)
 		if best != nil && q.Held != nil && q.Held.Beats(&best.Rank) && (best.Rank.Builder != q.Held.Builder || !best.Replaceable()) && v.isMatchedByPledge(q.Held) {

@@ -16,7 +16,7 @@ type Query struct {
 	// ToSign is set for a proposer, who is not given a header that it has no time left to sign.
 	ToSign   bool
 	Proposer auction.PublicKey
-	// Firm, with no Moment, asks for the best bid that cannot be replaced.
+	// Firm, with no Moment, asks for the best stored bid that cannot be replaced, visible or not.
 	Firm bool
 	// Passed, with no Moment, asks for the best bid that is not pledged.
 	Passed bool
