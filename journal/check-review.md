@@ -949,3 +949,7 @@ since the stake pays either way. A proposer that took gossiped bids and signed t
 
 The scripted node now records the votes that it had heard when each envelope came, by stake. The rule fails unless those were over 80%. A history without that figure is judged as before, and so are late and invalid blocks.
 Three cases were added, and none changed.
+
+## Digests in one string
+
+`FuzzPeerRequests` demands a table's 4,096 digests as one string of that length, where it demanded 4,096 items. This awaits a second reader.

@@ -17,7 +17,7 @@ import (
 
 const (
 	// methodDigests takes the digest of the asker's whole table, and its question. The reply has the peer's
-	// condition and then, unless its table is the same, each bucket's digest.
+	// condition and then, unless its table is the same, its buckets' digests, end to end.
 	methodDigests = "compare"
 	// methodBuckets takes the life in that condition and a list of buckets, each with the digests of the asker's records in it. The
 	// reply has the records that the asker lacks, and last the digests that the peer lacks. While many validators
@@ -101,11 +101,11 @@ func (t *Table) pull(ctx context.Context, peer roster.RelayID) (condition, error
 		return condition{}, err
 	}
 	var theirs condition
-	if len(reply) != 1 && len(reply) != 1+buckets || codec.Unmarshal(reply[0], &theirs) != nil {
+	if len(reply) != 2 || len(reply[1]) != 0 && len(reply[1]) != buckets*digestSize || codec.Unmarshal(reply[0], &theirs) != nil {
 		return condition{}, errMalformed
 	}
 	votes := view.Roster.Votes(t.config.Self)
-	if digests := reply[1:]; len(digests) > 0 && !t.keepsNone(view) {
+	if digests := reply[1]; len(digests) > 0 && !t.keepsNone(view) {
 		// Nobody pulls from a follower, so it hands on what a voter lacks.
 		lacked, err := t.fetch(ctx, peer, theirs.Life, digests, !votes && theirs.Whole && !view.Proposed && !t.config.Bulky)
 		if err != nil {
@@ -127,19 +127,19 @@ func (t *Table) pull(ctx context.Context, peer roster.RelayID) (condition, error
 }
 
 // fetch takes in the buckets that differ from a peer's digests. If asked, it returns some records that the peer lacks.
-func (t *Table) fetch(ctx context.Context, peer roster.RelayID, life uint64, theirs [][]byte, findLacked bool) (lacked [][]byte, err error) {
+func (t *Table) fetch(ctx context.Context, peer roster.RelayID, life uint64, digests []byte, findLacked bool) (lacked [][]byte, err error) {
 	// Writing in key order spares the database most of its compactions, and the
 	// random start keeps two refills at once from fetching the same buckets.
-	start, empty := rand.N[bucket](buckets), summary{}.digest()
+	start := rand.N[bucket](buckets)
 	// A copy only gains, so a bucket that was once like the peer's needs nothing.
 	atFirst := t.summaries.copy()
 	var wanted []bucket
 	for i := range bucket(buckets) {
 		b := (start + i) % buckets
 		wantsMore := findLacked && len(lacked) < maxHandedOn
-		switch {
-		case bytes.Equal(theirs[b], atFirst[b].digest()), bytes.Equal(theirs[b], t.summaries.get(b).digest()):
-		case !bytes.Equal(theirs[b], empty):
+		switch theirs := binary.BigEndian.Uint64(digests[int(b)*digestSize:]); {
+		case theirs == atFirst[b].Digest, theirs == t.summaries.get(b).Digest:
+		case theirs != summary{}.Digest:
 			wanted = append(wanted, b)
 		case wantsMore:
 			err = t.eachIn(b, b+1, func(record []byte) { lacked = append(lacked, record) })
@@ -171,13 +171,14 @@ func (t *Table) compareDigests(_ context.Context, request [][]byte) (reply [][]b
 	t.tell(func(c *standing.Copy) {
 		own = condition{c.Answer(question, inTouch), c.IsSettled() && writable && inTouch}
 	})
-	reply = [][]byte{codec.Marshal(&own)}
+	var digests []byte
 	if !bytes.Equal(request[0], t.summaries.total().digest()) {
-		for b := range bucket(buckets) {
-			reply = append(reply, t.summaries.get(b).digest())
+		digests = make([]byte, 0, buckets*digestSize)
+		for _, one := range t.summaries.copy() {
+			digests = binary.BigEndian.AppendUint64(digests, one.Digest)
 		}
 	}
-	return reply, t.stillIn(own.Life)
+	return [][]byte{codec.Marshal(&own), digests}, t.stillIn(own.Life)
 }
 
 // stillIn fails if the copy may have lost something since it gave a condition.

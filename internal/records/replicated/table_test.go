@@ -287,9 +287,11 @@ func FuzzPeerRequests(f *testing.F) {
 			}
 		}
 		reply, _ := table.compareDigests(t.Context(), list(item, codec.Marshal(&standing.Question{})))
-		require.Contains(t, []int{1, 1 + buckets}, len(reply))
+		require.Len(t, reply, 2)
+		require.Contains(t, []int{0, buckets * digestSize}, len(reply[1]))
 		if reply, err := table.compareDigests(t.Context(), list(item, item)); err == nil {
-			require.Contains(t, []int{1, 1 + buckets}, len(reply))
+			require.Len(t, reply, 2)
+			require.Contains(t, []int{0, buckets * digestSize}, len(reply[1]))
 		}
 	})
 }
