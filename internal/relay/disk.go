@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
@@ -65,11 +66,26 @@ func (r *Relay) lookUp(lookup delivery.Lookup) {
 	if at := r.store.WholeFrom(); at != repair.Refilling && !r.store.Unchecked() {
 		lookup.RefilledAt = &at
 	}
+	if !r.store.Unchecked() && !r.putBack.Load() {
+		lookup.KeptFrom = r.store.KeptFrom()
+	}
 	r.driver.step(node.LookedUp{Lookup: lookup, OnDisk: valid, Staged: staged, Delivered: delivered})
 }
 
 func (r *Relay) diskDamaged() {
+	losses := r.store.Losses().Times
 	r.driver.step(node.Damaged{})
+	r.lossesTold.Store(losses)
+}
+
+// saveKeptFrom lets later runs vouch for what this one can.
+func (r *Relay) saveKeptFrom() {
+	var from auction.Slot
+	told := r.lossesTold.Load()
+	r.driver.inspect(func(l *membership.Epochs, _ node.Time) { from = l.KeptFrom() })
+	if err := r.store.SetKeptFrom(from, told); err != nil {
+		r.log.Debug("cannot record that the disk has lost nothing", "error", err) // the next save tries again
+	}
 }
 
 // tendDisk tells the node whether the disk takes payloads, fills the archive, and applies the retention period.

@@ -75,6 +75,8 @@ type Relay struct {
 	phase atomic.Pointer[auction.Refusal]
 	// started is set once the parts below are built.
 	started atomic.Bool
+	// lossesTold is how many of the store's losses the node has heard of.
+	lossesTold atomic.Uint64
 	// putBack is set from when a peer shows that the data folder is an old one, until all its parts know.
 	putBack    atomic.Bool
 	refounding refounding

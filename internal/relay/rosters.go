@@ -148,6 +148,7 @@ func (r *Relay) saveRosters(records []membership.Record) {
 		err = r.spreadDoubt()
 	}
 	if err == nil {
+		r.saveKeptFrom()
 		err = r.dataDir.Save(records)
 	}
 	stop()

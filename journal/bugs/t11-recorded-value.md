@@ -140,6 +140,14 @@ In those, 177 such rows had a quorum's disks damaged or gone since their auction
 **Why those stay.** Take two runs. In one the block is bid once. In the other it is also bid lower, stored on just that quorum, served and signed. Once those disks are destroyed, and the relay that served it has restarted, the runs are the same, so any value is wrong in one.
 A note of the offer, or the slot's record, is on a quorum too, and goes with it. v0.6.1 states a value in both runs. The only cure is to refuse a block at less than it pays, which builders do on purpose.
 
-**One case that can be mended, and is not.** Seed 1261 fails `true-record` at 10e13103, and by reading would under the earlier check too. No disk is damaged in it. A new network's disks count as being refilled, and every relay crashes three times, last just after the header.
-A disk vouches only for slots that opened after its refill *ended*, though it has every copy that it took since the loss *began*. A run knows that (`KeptAll`), and a restart forgets it.
-The store should note the slot in which each loss is found, and `Lookup.wholeDisk` go by that. A field in the voter's record would not do, since the store can find damage as it opens, which the record never sees. That would state a value that may be false.
+**A restart during a refill (fixed).** Seed 1261 failed `true-record`. A new network's disks count as being refilled, and every relay crashed three times, last just after the header.
+A disk vouched only for slots that opened after its refill *ended*, though it has every copy that it took since the loss. A run knew that (`KeptAll`), and a restart forgot it.
+
+| Option | Verdict |
+|---|---|
+| A field in the voter's record | The store can find damage as it opens, which the record never sees. That would state a value that may be false |
+| The store notes the slot in which each loss is found | It goes by one clock, which may have been put back, as in seed 255 |
+| **The store keeps the run's own bound as `kept-from-<slot>`, and removes it at any loss** | Chosen. It is written before a record's save, and only by a caller that has heard of every loss so far |
+
+A run has that bound only once every voter has answered it. So a voter that loses bids while another is dead still vouches for no slot across a restart, until its refill ends.
+The simulator removes the file whenever a disk is put back. A real snapshot keeps it until a peer shows it to be one, as it keeps `whole-from`.

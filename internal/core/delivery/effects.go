@@ -20,7 +20,9 @@ type Lookup struct {
 	Settled bool
 	// RefilledAt is for the caller to set, unless the disk may lack bids. It is the last closed slot when the disk was made whole, or zero if it always was.
 	RefilledAt *auction.Slot
-	asker      host.Route
+	// KeptFrom is for the caller to set, if the disk has a record of the slot from which it has lost nothing.
+	KeptFrom auction.Slot
+	asker    host.Route
 }
 
 // openSlots is how many slots after the last closed one may have bids.
@@ -28,7 +30,8 @@ const openSlots = 2
 
 // wholeDisk reports whether the disk has every copy that it took in the slot. A refill does not count: it cannot restore a bid whose holders were all wiped.
 func (l *Lookup) wholeDisk() bool {
-	return l.RefilledAt != nil && !l.Partial && (*l.RefilledAt == 0 || l.Slot-min(l.Slot, openSlots) > *l.RefilledAt)
+	whole := l.RefilledAt != nil && (*l.RefilledAt == 0 || l.Slot-min(l.Slot, openSlots) > *l.RefilledAt)
+	return !l.Partial && (whole || l.KeptFrom != 0 && l.Slot >= l.KeptFrom)
 }
 
 // Publish asks for a signed block to be sent to this relay's beacon nodes. Published follows.

@@ -163,3 +163,10 @@ func TestWhatAVoterSaidStillCountsOnceItsDiskIsLost(t *testing.T) {
 		})
 	}
 }
+
+func TestADiskThatIsRefillingVouchesForSlotsSinceItsLoss(t *testing.T) {
+	for keptFrom, want := range map[auction.Slot]bool{0: false, 9: true, 10: true, 11: false} {
+		require.Equal(t, want, (&Lookup{Locate: message.Locate{Slot: 10}, KeptFrom: keptFrom}).wholeDisk(), keptFrom)
+	}
+	require.False(t, (&Lookup{Locate: message.Locate{Slot: 10}, KeptFrom: 1, Partial: true}).wholeDisk())
+}

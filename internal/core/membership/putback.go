@@ -1,5 +1,23 @@
 package membership
 
+import (
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/recovery"
+)
+
+// KeptFrom returns a slot from which the disk has lost no copy, or zero. The caller stores it with each Save, and removes it at a loss.
+func (l *Epochs) KeptFrom() (from auction.Slot) {
+	for _, t := range l.list {
+		if t.node != nil && t.node.Self.Voter {
+			from = max(from, t.node.KeptFrom())
+		}
+	}
+	if from == recovery.NoFloor {
+		return 0
+	}
+	return from
+}
+
 // MayBePutBack reports whether this voter trusts its folder, and its peers may yet show that to be an old one.
 func (l *Epochs) MayBePutBack() bool {
 	t := l.latest()

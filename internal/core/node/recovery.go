@@ -53,6 +53,9 @@ func (n *Node) foreign(slot auction.Slot) bool { return n.handover.Foreign(slot)
 // witnessed reports whether this voter still has every copy that it took in a slot, and the slot is this roster's.
 func (n *Node) witnessed(slot auction.Slot) bool { return n.recovery.KeptAll(slot) && !n.foreign(slot) }
 
+// KeptFrom returns the slot from which this voter knows that it has lost no copy, or recovery.NoFloor.
+func (n *Node) KeptFrom() auction.Slot { return n.recovery.KeptFrom() }
+
 // recovering connects recovery to the other parts.
 type recovering struct{ *Node }
 

@@ -188,9 +188,10 @@ func (r *Recovery) Damaged() { r.probe.soundFrom = r.newest() + 1 }
 
 // KeptAll reports whether this voter still has every copy that it took in a slot. Denials
 // are final, and refusing costs nothing, so here a silent voter is never done without.
-func (r *Recovery) KeptAll(slot auction.Slot) bool {
-	return slot >= max(r.probe.completeFrom, r.probe.soundFrom)
-}
+func (r *Recovery) KeptAll(slot auction.Slot) bool { return slot >= r.KeptFrom() }
+
+// KeptFrom returns the first slot that KeptAll holds for, or NoFloor.
+func (r *Recovery) KeptFrom() auction.Slot { return max(r.probe.completeFrom, r.probe.soundFrom) }
 
 // ageOf returns how long ago an instant was, unless it is no longer news.
 func (r *Recovery) ageOf(instant time.Duration) *time.Duration {

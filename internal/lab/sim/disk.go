@@ -34,6 +34,8 @@ type disk struct {
 	// wholeFrom and mark are what repair last said of the bids.
 	wholeFrom auction.Slot
 	mark      uint64
+	// keptFrom is the store's record of the slot from which it has lost nothing.
+	keptFrom auction.Slot
 	// proofs outlast even a wipe here, since no stale one may do harm.
 	proofs repairtest.Proofs
 	sales  []delivery.KeptSale
@@ -82,7 +84,7 @@ func (d *disk) rollBack(keep int) {
 	kept := d.log[:keep]
 	d.log, d.unsynced, d.bids, d.slot, d.rosters = nil, nil, map[*bid]bool{}, 0, nil
 	clear(d.staged)
-	d.sales = nil
+	d.sales, d.keptFrom = nil, 0
 	for _, wr := range kept {
 		d.apply(wr)
 	}
@@ -119,6 +121,7 @@ func (d *disk) endSave(lands bool) {
 }
 
 func (d *disk) drop(b *bid) {
+	d.keptFrom = 0
 	d.log = slices.DeleteFunc(d.log, func(wr *write) bool { return wr.bid == b })
 	delete(d.bids, b)
 	delete(d.staged, b)
@@ -214,7 +217,7 @@ func (p *process) lookUp(lookup delivery.Lookup) {
 	if row := p.deliveredRow(lookup); row != nil {
 		found.Delivered, found.Lookup.Settled = row.ID, row.valueStated
 	}
-	found.Lookup.RefilledAt = p.refilledAt()
+	found.Lookup.RefilledAt, found.Lookup.KeptFrom = p.refilledAt(), p.disk.keptFrom
 	p.stepAfter(p.diskTime(ms/4), found)
 }
 

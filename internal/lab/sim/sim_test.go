@@ -73,3 +73,9 @@ func TestKestrelBurstReachesEveryRelay(t *testing.T) {
 	assert.Less(t, figures.P99, 250*ms, "simulated time, so the machine's speed plays no part")
 	assert.InDelta(t, 1, figures.Agreement, 0)
 }
+
+// Every relay crashes just after a header, while the disks still count as being refilled.
+func TestARestartDuringARefillCostsNoValue(t *testing.T) {
+	t.Parallel()
+	Sweep(t.Context(), 1261, 1262, 1, 1, func(result Result) { assert.Empty(t, result.Violations) })
+}

@@ -106,6 +106,7 @@ func (r *Repairer) Follow(term repair.Term) {
 // Doubt says that the disk may lack any bid that it once had. It returns once a restart would know that too.
 func (r *Repairer) Doubt() error {
 	r.config.Store.Doubt()
+	_ = r.config.Store.ForgetKept() // recordRefill tries again
 	r.step(func(m *repair.Machine, _ time.Duration) { m.Damaged(repair.AllSlots) })
 	return r.recordRefill()
 }

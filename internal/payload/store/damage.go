@@ -60,7 +60,12 @@ func (s *Store) Doubt() {
 }
 
 func (s *Store) noteDamage(first, last auction.Slot) {
-	d := &s.damage
+	s.damage.add(first, last)
+	_ = s.ForgetKept() // SetWholeFrom tries again
+	s.damaged.Raise()
+}
+
+func (d *damage) add(first, last auction.Slot) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.found {
@@ -71,7 +76,6 @@ func (s *Store) noteDamage(first, last auction.Slot) {
 		d.losses.First = first
 	}
 	d.losses.Last = max(d.losses.Last, last)
-	s.damaged.Raise()
 }
 
 func (s *Store) noteIndexDamage() {

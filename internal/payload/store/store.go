@@ -90,6 +90,7 @@ type Store struct {
 	damage    damage
 	unchecked atomic.Bool
 	whole     wholeness
+	kept      keeping
 	raising   sync.Mutex
 	cursors   cursors
 
@@ -145,15 +146,16 @@ func (s *Store) prepare(options Options) error {
 		defer lock.Close()
 	}
 	s.whole.read(names)
+	s.kept.read(names)
 	s.unchecked.Store(slices.Contains(names, uncheckedMarker))
 	// Only the index knows what the sealed packs hold.
 	if index, err := pebble.Peek(s.files.indexDir(), s.files.FS); hadIndex(names) && (errors.Is(err, fs.ErrNotExist) || err == nil && !index.Exists) {
-		if err := s.SetWholeFrom(refilling); err != nil {
+		if err := errors.Join(s.ForgetKept(), s.SetWholeFrom(refilling)); err != nil {
 			return err
 		}
 	}
 	if options.KeepFrom > 0 {
-		_ = s.SetWholeFrom(refilling) // Abandon tries both again, and reports what is left
+		_ = errors.Join(s.ForgetKept(), s.SetWholeFrom(refilling)) // Abandon tries both again, and reports what is left
 		_ = s.files.makeRoom(options.KeepFrom)
 	}
 	if s.WholeFrom() == refilling {

@@ -44,6 +44,10 @@ func (s *Store) WholeFrom() auction.Slot {
 
 // SetWholeFrom records the slot since which the disk has had all the bids that it should.
 func (s *Store) SetWholeFrom(slot auction.Slot) error {
+	return errors.Join(s.retryForgetting(), s.markWhole(slot))
+}
+
+func (s *Store) markWhole(slot auction.Slot) error {
 	w := &s.whole
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -70,7 +74,7 @@ func (s *Store) Abandon(before auction.Slot) error {
 		return nil
 	}
 	s.Doubt()
-	_ = s.SetWholeFrom(refilling) // even that may need the room
+	_ = errors.Join(s.ForgetKept(), s.SetWholeFrom(refilling)) // even that may need the room
 	return errors.Join(s.DeleteBefore(before), s.SetWholeFrom(refilling))
 }
 
