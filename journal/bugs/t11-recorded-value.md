@@ -151,3 +151,8 @@ A disk vouched only for slots that opened after its refill *ended*, though it ha
 
 A run has that bound only once every voter has answered it. So a voter that loses bids while another is dead still vouches for no slot across a restart, until its refill ends.
 The simulator removes the file whenever a disk is put back. A real snapshot keeps it until a peer shows it to be one, as it keeps `whole-from`.
+
+**A wipe between the delivery and the import (fixed).** In seed 219 of another branch, two of three voters vouched to the delivering relay. Its node imported the block a second later, and the recording began a new search, when one of them had been wiped.
+The recording now takes over what the delivery's search was told (`TestWhatVotersSaidAtDeliveryStandsThoughTheyAreWipedBeforeTheImport`).
+
+`demandValues` was not changed, and by reading it can still ask too much. It dates a wipe when it happens, and a relay knows only that it came before its next start. If that start is after the opening, and a second disk goes before the block is signed, the runs above are again the same. No seed has shown that.

@@ -139,6 +139,24 @@ func (s *search) intact(id roster.RelayID) bool {
 	return s.remembers(id) || s.sure(id) || s.replied(id) && s.replies[id].WholeDisk || slices.Contains(s.wereIntact, id)
 }
 
+// inherit takes over what voters told an earlier search for the same signed block, if there was one.
+func (s *search) inherit(earlier *search, voters []roster.RelayID, now time.Duration) {
+	if earlier == nil {
+		return
+	}
+	for _, bid := range earlier.bids {
+		s.add(bid)
+	}
+	for _, held := range earlier.copies {
+		s.confirm(held, now)
+	}
+	for _, id := range voters {
+		if earlier.intact(id) {
+			s.wereIntact = append(s.wereIntact, id)
+		}
+	}
+}
+
 // denies reports whether a voter is sure that it has no wanted bid, while none is known.
 func (s *search) denies(id roster.RelayID) bool { return s.isEmpty() && s.sure(id) }
 

@@ -45,6 +45,9 @@ func (d *Deliverer) record(t turn, sale message.Sale, s *search) {
 	state.recorded = true
 	if s == nil {
 		s = d.searchFor(sale)
+		for _, known := range state.salesOf(sale.Root) {
+			s.inherit(known.delivery, d.Roster.AllVoters(), d.Now)
+		}
 	}
 	s.nextRound = d.After(0)
 	d.recordings = append(d.recordings, &recording{search: s, sale: d.toKeep(sale), startedAt: d.Now})

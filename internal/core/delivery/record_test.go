@@ -170,3 +170,24 @@ func TestADiskThatIsRefillingVouchesForSlotsSinceItsLoss(t *testing.T) {
 	}
 	require.False(t, (&Lookup{Locate: message.Locate{Slot: 10}, KeptFrom: 1, Partial: true}).wholeDisk())
 }
+
+func TestWhatVotersSaidAtDeliveryStandsThoughTheyAreWipedBeforeTheImport(t *testing.T) {
+	for whole, want := range map[bool]Delivered{true: sureOf(1, auction.Hash{9}), false: guessOf(1, auction.Hash{9})} {
+		b, signed := newBench(), SignedBlock{Key: key, Root: auction.Hash{9}}
+		b.step(func() { b.Deliver(1, signed, false, 0) })
+		b.votersHold(message.Located{WholeDisk: whole}, bidOf(1))
+		b.grant(signed)
+		b.step(func() { b.ReceivePayload(host.Direct(0), &message.Fetched{}, bidOf(1)) })
+		b.step(func() { b.Published(emitted[Publish](b)[0], auction.Relayed, "") })
+		b.runFor(time.Second)
+		require.Empty(t, emitted[Delivered](b))
+		b.effects = nil
+		b.step(func() {
+			b.MergeClaim(message.Claimed{Slot: key.Slot, Imported: []auction.Hash{signed.Root}})
+			b.Tick()
+		})
+		b.votersHold(message.Located{}, bidOf(1))
+		b.runFor(2 * recordPatience)
+		require.Equal(t, []Delivered{want}, emitted[Delivered](b))
+	}
+}

@@ -24,6 +24,8 @@ type sale struct {
 	given, shown bool
 	// bid is set if this relay has had a part in publishing it.
 	bid *auction.Bid
+	// delivery is the search that found it. What voters said then stands, though their disks are lost before the import.
+	delivery *search
 	// settled is set once there is no more to do for it.
 	settled bool
 }
@@ -57,7 +59,7 @@ func (c claim) salesOf(root auction.Hash) []*sale {
 func (d *Deliverer) recordOnImport(t turn, root auction.Hash, bid *auction.Bid, s *search, worth auction.Span) {
 	c := d.editClaim(t)
 	for _, sale := range c.salesOf(root) {
-		sale.bid, worth = bid, cmp.Or(worth, sale.Worth)
+		sale.bid, sale.delivery, worth = bid, cmp.Or(sale.delivery, s), cmp.Or(worth, sale.Worth)
 	}
 	if c.isImported(root) {
 		d.record(t, message.Sale{Root: root, Key: bid.Key, BlockHash: bid.Rank.BlockHash, Seal: bid.Seal, Worth: worth}, s)
