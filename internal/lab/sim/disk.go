@@ -34,8 +34,9 @@ type disk struct {
 	// wholeFrom and mark are what repair last said of the bids.
 	wholeFrom auction.Slot
 	mark      uint64
-	// keptFrom is the store's record of the slot from which it has lost nothing.
-	keptFrom auction.Slot
+	// kept is the store's record, made at keptAt, of the slot from which it has lost nothing.
+	kept   auction.Slot
+	keptAt time.Duration
 	// proofs outlast even a wipe here, since no stale one may do harm.
 	proofs repairtest.Proofs
 	sales  []delivery.KeptSale
@@ -84,7 +85,7 @@ func (d *disk) rollBack(keep int) {
 	kept := d.log[:keep]
 	d.log, d.unsynced, d.bids, d.slot, d.rosters = nil, nil, map[*bid]bool{}, 0, nil
 	clear(d.staged)
-	d.sales, d.keptFrom = nil, 0
+	d.sales = nil
 	for _, wr := range kept {
 		d.apply(wr)
 	}
@@ -121,10 +122,17 @@ func (d *disk) endSave(lands bool) {
 }
 
 func (d *disk) drop(b *bid) {
-	d.keptFrom = 0
 	d.log = slices.DeleteFunc(d.log, func(wr *write) bool { return wr.bid == b })
 	delete(d.bids, b)
 	delete(d.staged, b)
+}
+
+// keptFrom is zero once damage has removed the record.
+func (d *disk) keptFrom() auction.Slot {
+	if !d.damaged.absentSince(d.keptAt) {
+		return 0
+	}
+	return d.kept
 }
 
 func (d *disk) soundSince(at time.Duration) bool {
@@ -217,7 +225,7 @@ func (p *process) lookUp(lookup delivery.Lookup) {
 	if row := p.deliveredRow(lookup); row != nil {
 		found.Delivered, found.Lookup.Settled = row.ID, row.valueStated
 	}
-	found.Lookup.RefilledAt, found.Lookup.KeptFrom = p.refilledAt(), p.disk.keptFrom
+	found.Lookup.RefilledAt, found.Lookup.KeptFrom = p.refilledAt(), p.disk.keptFrom()
 	p.stepAfter(p.diskTime(ms/4), found)
 }
 

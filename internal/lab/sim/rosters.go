@@ -140,7 +140,7 @@ func (p *process) knows(peer *relay) bool {
 func (p *process) saveRosters(save membership.Save) {
 	p.sync(&write{rosters: save.Records}, func(synced bool) {
 		if synced {
-			p.disk.keptFrom = cmp.Or(p.disk.keptFrom, p.node.KeptFrom())
+			p.disk.kept, p.disk.keptAt = cmp.Or(p.disk.keptFrom(), p.node.KeptFrom()), p.world.now
 			p.checkWitness(save.Records)
 		}
 		p.step(membership.Saved{Synced: synced})
