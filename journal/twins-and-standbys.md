@@ -49,6 +49,9 @@ In a burst the chosen region may be in its gap while another has room. The sched
 | Its launches a slot; MB; a voter's CPU, s | 350; 666; 2.06 | 240; 590; 1.89 |
 | `osprey-far-twins` | 170 / 251, 176 / 234 | 180 / 260, 179 / 232 |
 | Its launches a slot; MB | 254; 728, 730 | 233; 584, 581 |
+| `osprey-outages`, with no refusal in either | 166 / 293 | 168 / 299 |
+| Its launches a slot; MB | 393; 767 | 244; 690 |
+| `osprey-jumping`; `osprey-strong-tokyo` | Not run | 151 / 202; 196 / 237 |
 
 The second pair for `osprey-far-twins` is of an earlier build, whose standbys had the same effect on far relays. The devnet does not show the simulator's gain there, and its median is 3 to 10 worse.
 A guess, not tested, is that the wasted uploads had kept the far relays' pieces warm.
