@@ -75,7 +75,7 @@ func (a *Admission) advance(q *queue) {
 	}
 	if a.Due(q.wantedAt + spacing) {
 		q.wanted, q.wantedAt = best, a.Now
-		a.tellScheduler(&message.Want{Key: q.key, Rank: best.Rank, Valid: best.upload != nil, Probe: silence > probeAfter, Urgent: q.urgent, Replaceable: best.Sequence != 0})
+		a.tellScheduler(&message.Want{Key: q.key, Rank: best.Rank, Valid: best.upload != nil, Probe: silence > probeAfter, Urgent: q.urgent, Replaceable: best.Sequence != 0, Streaming: q.stream.flows(streamStart)})
 	}
 }
 

@@ -50,8 +50,8 @@ type scheduler struct {
 	// inUse is set if a relay has reported to this scheduler since its last loan. One that has been replaced sees no flights, and must not go on lending.
 	inUse bool
 	race  race
-	// floor is that of this region's latest launch.
-	floor time.Duration
+	// floors says how well each region is placed, by its latest launches.
+	floors [roster.MaxRegions]time.Duration
 }
 
 func (s *scheduler) onWant(from host.Route, m *message.Want) {
@@ -71,6 +71,9 @@ func (s *scheduler) onWant(from host.Route, m *message.Want) {
 	}
 	if !m.Replaceable {
 		s.climb(m.Key, &m.Rank)
+	}
+	if m.Streaming && m.Key == s.race.key {
+		s.betOnTheOpening()
 	}
 	if m.Probe {
 		s.answer(latest, message.Grant{})

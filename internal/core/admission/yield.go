@@ -22,11 +22,13 @@ const (
 	standPercent                        = 60
 	// Bids rise fast if the region's best has been topped busyRungs times in two bets.
 	busyRungs = 4
-	// A burst opens with openingRungs in openingSpan. A rival that has kept up in the last openingMemory is then expected
-	// to have one too, unless a bid here rises by one part in openingJump.
-	openingRungs, openingSpan, openingMemory, openingJump = 3, 20 * time.Millisecond, time.Second, 32
+	// A burst opens with the first stream of offers in openingMemory. A rival that has kept up in that
+	// time is then expected to have one too, unless a bid here rises by one part in openingJump.
+	openingMemory, openingJump = time.Second, 32
 	// A bid has jumped if it is further above a rival's than jumpFactor times the latest rise.
 	jumpFactor = 3
+	// A region's place goes by about floorMemory of its launches.
+	floorMemory = 8
 	// A ladder has mostRungs, which are at least rungSpacing apart.
 	mostRungs, rungSpacing = 256, wantSpacing
 )
@@ -44,8 +46,10 @@ type race struct {
 	// A rival last kept up at heardAt, and is expected to overtake any bid here that is below ceiling. gap is its own between launches.
 	heardAt, gap time.Duration
 	ceiling      *big.Int
-	// A better-placed rival last kept up at ledAt, however slowly bids rose, and its news takes so long to come.
-	ledAt, newsTakes time.Duration
+	// keptUpAt says when each rival last kept up, however slowly bids rose.
+	keptUpAt [roster.MaxRegions]time.Duration
+	// streamedAt is when a relay last told of a stream of offers.
+	streamedAt time.Duration
 }
 
 func above(a, b auction.Value) bool { return bytes.Compare(a[:], b[:]) > 0 }
@@ -98,18 +102,19 @@ func (s *scheduler) climb(key auction.Key, rank *auction.Rank) {
 		r.ladder = slices.DeleteFunc(r.ladder, func(step rung) bool { return above(step.value, bar.Value) && above(step.value, rank.Value) })
 	}
 	s.race.climb(s.Now, rank.Value)
-	s.betOnTheOpening()
 }
 
 // betOnTheOpening does not wait for a rival's Valids. Every region would otherwise launch at its full rate until they came.
 func (s *scheduler) betOnTheOpening() {
 	r := &s.race
-	if len(r.ladder)-r.reached(s.Now-openingSpan) < openingRungs || r.ledAt == 0 || s.Now > r.ledAt+openingMemory {
-		return
-	}
-	if s.Now >= s.betEnds() && !r.busy(s.Now-openingSpan, s.bet(r.gap)) {
-		top := r.top().value.Big()
-		r.heardAt, r.ceiling = s.Now+r.newsTakes, top.Add(top, new(big.Int).Div(top, big.NewInt(openingJump)))
+	opens := s.Now > r.streamedAt+openingMemory && len(r.ladder) > 0
+	r.streamedAt = s.Now
+	for rival := range s.Roster.Regions() {
+		if opens && s.betterPlaced(rival) && s.Now < r.keptUpAt[rival]+openingMemory {
+			top := r.top().value.Big()
+			r.heardAt = max(r.heardAt, s.Now+s.Peers.OneWay(rival, s.Self.Region))
+			r.ceiling = top.Add(top, new(big.Int).Div(top, big.NewInt(openingJump)))
+		}
 	}
 }
 
@@ -137,31 +142,31 @@ func (s *scheduler) onLaunch(entry roster.RelayID, m *message.Valid) {
 		}
 		return
 	}
-	if rival == own {
-		s.floor = m.Floor
-	}
-	if rival == own || m.Bid.Key != s.race.key || s.floor == 0 {
+	s.floors[rival] += (m.Floor - s.floors[rival]) / time.Duration(1+(floorMemory-1)*oneIf(s.floors[rival] != 0))
+	if rival == own || m.Bid.Key != s.race.key || s.floors[own] == 0 {
 		return
 	}
 	bet := s.bet(m.Gap)
-	behind := s.floor - m.Floor
+	behind := s.floors[own] - s.floors[rival]
 	matched := s.Now - s.Peers.OneWay(rival, own) - behind
-	r, value, betterPlaced := &s.race, m.Bid.Rank.Value, cmp.Or(cmp.Compare(behind, 0), cmp.Compare(own, rival)) > 0
-	if betterPlaced {
+	r, value := &s.race, m.Bid.Rank.Value
+	if s.betterPlaced(rival) {
 		matched -= bet // the benefit of the doubt goes one way, so that no two regions wait for each other
 	}
 	if !r.keptUp(matched, value) {
 		return
 	}
-	if betterPlaced {
-		r.ledAt, r.newsTakes = s.Now, s.Peers.OneWay(rival, own)
-	}
-	if r.busy(s.Now, bet) {
+	if r.keptUpAt[rival] = s.Now; r.busy(s.Now, bet) {
 		if ceiling := r.reach(value, matched-max(s.Now-matched, bet)); s.Now >= s.betEnds() || ceiling.Cmp(r.ceiling) > 0 {
 			r.ceiling = ceiling
 		}
 		r.heardAt, r.gap = max(r.heardAt, s.Now), m.Gap
 	}
+}
+
+func (s *scheduler) betterPlaced(rival roster.Region) bool {
+	own := s.Self.Region
+	return s.floors[rival] != 0 && cmp.Or(cmp.Compare(s.floors[rival], s.floors[own]), cmp.Compare(rival, own)) < 0
 }
 
 // yieldsUntil returns until when a bid waits for a rival to overtake it.

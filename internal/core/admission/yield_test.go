@@ -152,7 +152,7 @@ func TestARegionYieldsFromTheOpeningOfABurstToARivalThatHasLatelyKeptUp(t *testi
 	grants := func(rivalsWei uint64, since time.Duration) (n int) {
 		r := newRelayOf(host.New(rostertest.Voters(1, 1, 1), 1, 12*time.Second, 1, start))
 		want := func(wei uint64) {
-			r.hear(2, &message.Want{Key: onSale, Rank: rank(wei, byte(wei)), Valid: true})
+			r.hear(2, &message.Want{Key: onSale, Rank: rank(wei, byte(wei)), Valid: true, Streaming: wei > 100_000})
 			if r.wait(ms); r.granted() != nil {
 				n, r.scheduler.list = n+1, nil
 			}
@@ -167,7 +167,7 @@ func TestARegionYieldsFromTheOpeningOfABurstToARivalThatHasLatelyKeptUp(t *testi
 		}
 		return n
 	}
-	assert.Less(t, grants(100_001, 200*ms), 12, "until the third rung")
+	assert.Equal(t, 1, grants(100_001, 200*ms), "only the bid before the burst")
 	assert.Greater(t, grants(99_000, 200*ms), 50, "its builders are weaker")
 	assert.Greater(t, grants(100_001, 2*time.Second), 50, "it may have none")
 }

@@ -20,6 +20,8 @@ type Want struct {
 	Urgent bool
 	// Replaceable is set for a bid that is not firm.
 	Replaceable bool
+	// Streaming is set while offers come to the sender in a stream.
+	Streaming bool
 }
 
 // Lull tells the scheduler that a stream of offers to the sender has stopped.
