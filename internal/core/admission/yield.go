@@ -143,27 +143,24 @@ func (s *scheduler) onLaunch(entry roster.RelayID, m *message.Valid) {
 		return
 	}
 	s.floors[rival] += (m.Floor - s.floors[rival]) / time.Duration(1+(floorMemory-1)*oneIf(s.floors[rival] != 0))
-	if rival == own || m.Bid.Key != s.race.key || s.floors[own] == 0 {
+	if m.Bid.Key != s.race.key || !s.betterPlaced(rival) {
 		return
 	}
-	bet := s.bet(m.Gap)
-	behind := s.floors[own] - s.floors[rival]
-	matched := s.Now - s.Peers.OneWay(rival, own) - behind
-	r, value := &s.race, m.Bid.Rank.Value
-	if s.betterPlaced(rival) {
-		matched -= bet // the benefit of the doubt goes one way, so that no two regions wait for each other
-	}
+	// A launch from here would have had to leave so much sooner to match it. The rival is allowed a bet's worth more.
+	r, value, bet := &s.race, m.Bid.Rank.Value, s.bet(m.Gap)
+	matched := s.Now - s.Peers.OneWay(rival, own) - (s.floors[own] - s.floors[rival]) - bet
 	if !r.keptUp(matched, value) {
 		return
 	}
 	if r.keptUpAt[rival] = s.Now; r.busy(s.Now, bet) {
-		if ceiling := r.reach(value, matched-max(s.Now-matched, bet)); s.Now >= s.betEnds() || ceiling.Cmp(r.ceiling) > 0 {
+		if ceiling := r.reach(value, matched-(s.Now-matched)); s.Now >= s.betEnds() || ceiling.Cmp(r.ceiling) > 0 {
 			r.ceiling = ceiling
 		}
 		r.heardAt, r.gap = max(r.heardAt, s.Now), m.Gap
 	}
 }
 
+// betterPlaced is a strict order, so that no two regions wait for each other. A weak region that is well placed is parked by the bar.
 func (s *scheduler) betterPlaced(rival roster.Region) bool {
 	own := s.Self.Region
 	return s.floors[rival] != 0 && cmp.Or(cmp.Compare(s.floors[rival], s.floors[own]), cmp.Compare(rival, own)) < 0

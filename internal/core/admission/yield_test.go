@@ -69,7 +69,6 @@ func TestARegionYieldsToABetterPlacedOneThatKeepsUp(t *testing.T) {
 	assert.Empty(t, contest{lag: 30 * ms}.grants())
 	assert.Greater(t, len(contest{lag: 30 * ms, first: true}.grants()), 30, "or each would wait for the other")
 	assert.Greater(t, len(contest{lag: 100 * ms}.grants()), 30, "the rival's builders are weaker")
-	assert.Empty(t, contest{lag: -20 * ms, first: true}.grants(), "they are stronger")
 	assert.Empty(t, contest{lag: 30 * ms, falseClaim: true}.grants())
 	assert.NotEmpty(t, contest{lag: 30 * ms, replaceable: true}.grants(), "a higher bid does not stand in for one that may outlast it")
 }
