@@ -93,7 +93,7 @@ func (fs *flights) correct(from roster.RelayID, m *message.Sent) {
 	}
 	f.key, f.rank, f.reserved, f.bytes, f.stallsAt = m.Key, m.Rank, false, f.bytes+m.Bytes, fs.stallsAt()
 	if fs.onTheWire(f.bytes) > uploadHold {
-		fs.room.fill(fs.Now, fs.SlotDuration)
+		fs.room.fill(fs.Now)
 	}
 	f.replaceable = f.replaceable || m.Replaceable
 	if m.ID != (auction.Hash{}) && m.ID != f.id {
@@ -114,7 +114,7 @@ func (fs *flights) held(write message.Write, region roster.Region) (arrived bool
 		f.receipts, f.delay = f.receipts.With(region), max(f.delay, fs.Now-f.shippedAt-fs.Peers.RoundTrip(region))
 		if fs.arrived(f) {
 			fs.timeCopies(fs.Now, f.delay, f.bytes)
-			fs.room.note(fs.Now, fs.SlotDuration, f.delay, f.bytes)
+			fs.room.note(fs.Now, f.delay, f.bytes)
 			arrived = true
 		}
 	}
