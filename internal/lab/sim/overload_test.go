@@ -68,7 +68,7 @@ func TestAnOverloadedSlotSellsAndTheNextIsAsFastAsEver(t *testing.T) {
 	}{
 		"too few cores":      {Shortage{CoreShare: 8}, payloadBytes, true},
 		"100 Mbit a second":  {Shortage{Mbit: 100}, 1_000_000, true},
-		"200 Mbit a second":  {Shortage{Mbit: 200}, 2_000_000, true},
+		"200 Mbit a second":  {Shortage{Mbit: 200}, 2_000_000, false},
 		"a slow shared disk": {Shortage{VolumeMB: 60}, payloadBytes, false},
 		"slow syncs":         {Shortage{Sync: 100 * ms}, payloadBytes, false},
 	} {
