@@ -16,8 +16,6 @@ const (
 	gapPercent = 75
 	// Small bids say little of large ones, unless a megabyte of those is uploaded in quickUpload.
 	quickUpload = 60 * time.Millisecond
-	// Up to otherWork of a gap that is longer than slowByte for each byte is put down to work that fewer launches would not lessen.
-	slowByte, otherWork = 100 * time.Nanosecond, 50 * time.Millisecond
 	// Nothing that fewer launches could cure makes a byte cost more than slowestByte. longestGap leaves a waiting bid time for its turn.
 	slowestByte, longestGap = 700 * time.Nanosecond, waitLimit * 2 / 3
 )
@@ -37,8 +35,7 @@ func (l lateness) delay(bytes int) time.Duration {
 
 // gap returns how long after such a launch the next may follow.
 func (l lateness) gap(bytes int) time.Duration {
-	gap, weight := l.delay(bytes)*gapPercent/100, time.Duration(launchBytes+bytes)
-	return min(gap, max(weight*slowByte, gap-otherWork), weight*slowestByte, longestGap) //nolint:durationcheck // a weight is a count
+	return min(l.delay(bytes)*gapPercent/100, time.Duration(launchBytes+bytes)*slowestByte, longestGap)
 }
 
 // latest has the last three of some timings.

@@ -41,10 +41,9 @@ func TestTheGapFollowsHowLateLaunchesAreStored(t *testing.T) {
 		return after(1_000_000, upload, delay).scheduler.usualGap()
 	}
 	assert.InEpsilon(t, 30*ms, gap(20*ms, 20*ms), 0.01)
-	assert.InEpsilon(t, 265*ms, gap(20*ms, 400*ms), 0.01, "no core is full, so it is a link or a disk")
-	assert.InEpsilon(t, 115*ms, gap(time.Second, 20*ms), 0.01, "slow uploads hold others back for no longer than one can")
+	assert.InEpsilon(t, 315*ms, gap(20*ms, 400*ms), 0.01, "no core is full, so it is a link or a disk")
+	assert.InEpsilon(t, 165*ms, gap(time.Second, 20*ms), 0.01, "slow uploads hold others back for no longer than one can")
 	assert.InEpsilon(t, 770*ms, gap(20*ms, 1200*ms), 0.01)
-	assert.InEpsilon(t, 30*ms, after(200_000, 0, 80*ms).scheduler.usualGap(), 0.01, "such small bids are not what makes the relays slow")
 	assert.Less(t, after(20_000, 0, time.Second).scheduler.usualGap(), 100*ms, "fewer of such small bids would cure nothing")
 	assert.Less(t, after(8_000_000, 0, 1200*ms).waitAfter(40_000_000), waitLimit)
 }
@@ -57,7 +56,7 @@ func TestOneSlowBuilderOrOneLateLaunchLeavesTheGapAsItWas(t *testing.T) {
 	r.carry(30, 1_000_000, 300*ms)
 	assert.InEpsilon(t, usual, r.scheduler.usualGap(), 0.01)
 	r.carry(31, 1_000_000, 300*ms)
-	assert.Greater(t, r.scheduler.usualGap(), 4*usual)
+	assert.Greater(t, r.scheduler.usualGap(), 5*usual)
 }
 
 // The receipts that would tell of a queue are in it.
