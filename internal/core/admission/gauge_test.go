@@ -108,7 +108,7 @@ func TestBidsThatWaitOnlyForTheirSimulatorOrTheirBuilderSlowNothing(t *testing.T
 	assert.InEpsilon(t, usual, r.scheduler.usualGap(), 0.01)
 }
 
-func TestGrantsTellOfQueuesUntilTheBurstIsOver(t *testing.T) {
+func TestGrantsTellOfQueuesUntilTheNextBurst(t *testing.T) {
 	crowded := func(bytes int, delay, since time.Duration) bool {
 		r := after(bytes, 0, delay)
 		r.wait(since)
@@ -117,9 +117,9 @@ func TestGrantsTellOfQueuesUntilTheBurstIsOver(t *testing.T) {
 	}
 	assert.False(t, crowded(100_000, 10*ms, lostAfter))
 	assert.False(t, crowded(largeBid, 50*ms, lostAfter))
-	assert.True(t, crowded(1_000_000, 100*ms, 3*time.Second))
+	assert.True(t, crowded(1_000_000, 100*ms, 12*time.Second))
 	assert.False(t, crowded(10_000, 200*ms, lostAfter), "only a fault delays such small bids")
-	assert.False(t, crowded(1_000_000, 100*ms, 5*time.Second))
+	assert.False(t, crowded(1_000_000, 100*ms, 16*time.Second))
 }
 
 func TestASlowInterfaceHoldsTheNextLaunchBackBeforeAnyHasBeenTimed(t *testing.T) {

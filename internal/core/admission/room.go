@@ -3,10 +3,10 @@ package admission
 import "time"
 
 // Further copies cost too much once bids are delayed, on average, by queueingDelay more than byteDelay for each byte. See journal/one-controller.md.
-const queueingDelay, byteDelay = 25 * time.Millisecond, 25 * time.Nanosecond
+const queueingDelay, byteDelay = 12 * time.Millisecond, 25 * time.Nanosecond
 
-// crowdedMemory outlasts a burst, and not the calm that follows it.
-const crowdedMemory = 4 * time.Second
+// crowdedMemory outlasts the quiet before the next slot's burst.
+const crowdedMemory = 15 * time.Second
 
 // room judges whether a region can afford more copies than a bid needs. It is slow to say yes again, since a holder that came and went would need every piece anew.
 type room struct{ meanDelay, noneUntil time.Duration }

@@ -27,6 +27,8 @@ const (
 	openingMemory, openingJump = time.Second, 32
 	// A bid has jumped if it is further above a rival's than jumpFactor times the latest rise.
 	jumpFactor = 3
+	// A rival's gap may be slowPercent of this region's, which has launched less and so may know of less.
+	slowPercent = 150
 	// A region's place goes by about floorMemory of its launches.
 	floorMemory = 8
 	// A ladder has mostRungs, which are at least rungSpacing apart.
@@ -143,7 +145,7 @@ func (s *scheduler) onLaunch(entry roster.RelayID, m *message.Valid) {
 		return
 	}
 	s.floors[rival] += (m.Floor - s.floors[rival]) / time.Duration(1+(floorMemory-1)*oneIf(s.floors[rival] != 0))
-	if m.Bid.Key != s.race.key || !s.betterPlaced(rival) {
+	if m.Bid.Key != s.race.key || !s.betterPlaced(rival) || s.outpaces(rival, m.Gap) {
 		return
 	}
 	// A launch from here would have had to leave so much sooner to match it. The rival is allowed a bet's worth more.
@@ -164,6 +166,12 @@ func (s *scheduler) onLaunch(entry roster.RelayID, m *message.Valid) {
 func (s *scheduler) betterPlaced(rival roster.Region) bool {
 	own := s.Self.Region
 	return s.floors[rival] != 0 && cmp.Or(cmp.Compare(s.floors[rival], s.floors[own]), cmp.Compare(rival, own)) < 0
+}
+
+// outpaces reports whether a rival's launches are so much later than this region's that its place does not make up for it.
+func (s *scheduler) outpaces(rival roster.Region, gap time.Duration) bool {
+	own := s.foreseen(s.list).gap(max(s.usualBytes, unknownBytes))
+	return gap > own*slowPercent/100+s.floors[s.Self.Region]-s.floors[rival]
 }
 
 // yieldsUntil returns until when a bid waits for a rival to overtake it.

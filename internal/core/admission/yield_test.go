@@ -18,6 +18,8 @@ type contest struct {
 	// first makes this the better-placed region, and lag is how much older than the link explains the rival's values are.
 	first bool
 	lag   time.Duration
+	// slower is how much longer the rival says that its gap is.
+	slower time.Duration
 	// These change what happens from the middle of the burst on.
 	rivalStops, valuesStop, valuesJump, offersStop bool
 	replaceable, falseClaim                        bool
@@ -33,7 +35,7 @@ func (c contest) grants() (times []time.Duration) {
 	}
 	r := newRelayOf(host.New(rostertest.Voters(1, 1, 1), own, 12*time.Second, 1, start))
 	valid := func(from roster.RelayID, wei time.Duration) {
-		r.hear(from, &message.Valid{Bid: auction.Bid{Key: onSale, Rank: rank(uint64(wei), 1)}, Gap: 25 * ms, Floor: 100*ms + time.Duration(from)*ms})
+		r.hear(from, &message.Valid{Bid: auction.Bid{Key: onSale, Rank: rank(uint64(wei), 1)}, Gap: 20*ms + c.slower, Floor: 100*ms + time.Duration(from)*ms})
 	}
 	valid(own, 1)
 	if c.falseClaim {
@@ -69,6 +71,7 @@ func TestARegionYieldsToABetterPlacedOneThatKeepsUp(t *testing.T) {
 	assert.Empty(t, contest{lag: 30 * ms}.grants())
 	assert.Greater(t, len(contest{lag: 30 * ms, first: true}.grants()), 30, "or each would wait for the other")
 	assert.Greater(t, len(contest{lag: 100 * ms}.grants()), 30, "the rival's builders are weaker")
+	assert.Greater(t, len(contest{lag: 30 * ms, slower: 60 * ms}.grants()), 30, "the rival's machines are starved")
 	assert.Empty(t, contest{lag: 30 * ms, falseClaim: true}.grants())
 	assert.NotEmpty(t, contest{lag: 30 * ms, replaceable: true}.grants(), "a higher bid does not stand in for one that may outlast it")
 }
