@@ -19,8 +19,8 @@ const (
 	lostAfter, longestFlight = 1500 * time.Millisecond, 6 * time.Second
 	// overduePercent is how much of its delay so far counts for a bid that has yet to be stored.
 	overduePercent = 75
-	// backlogPercent is how much of the whole network's backlog counts, which a region that has launched little would not know of.
-	backlogPercent = 75
+	// The whole network's backlog counts too, since a region that has launched little would not know of it. A few starved holders can cause usualBacklog.
+	usualBacklog = 400 * time.Millisecond
 	// A relay is stuck if a bid left it stuckAfter ago, or stuckFactor times the usual delay, and neither that nor a later one has been stored.
 	stuckAfter, stuckFactor = 600 * time.Millisecond, 4
 	// An upload is passed over if it reports no bytes for stall, or is unfinished after uploadHold. Only its
@@ -197,7 +197,7 @@ func (fs *flights) usualGap() time.Duration { return fs.usual(fs.Now).gap(fs.usu
 // foreseen returns the lateness to expect of some flights. A queue shows first in those that are overdue, unless a later one has
 // got through. They count only in part: a fault makes them overdue for ever, and only a further launch can show that it is over.
 func (fs *flights) foreseen(of []*flight) lateness {
-	l := max(fs.usual(fs.Now), latenessOf(fs.Peers.Backlog()*backlogPercent/100, max(fs.usualBytes, unknownBytes)))
+	l := max(fs.usual(fs.Now), latenessOf(fs.Peers.Backlog()-usualBacklog, max(fs.usualBytes, unknownBytes)))
 	for _, f := range slices.Backward(of) {
 		if fs.arrived(f) {
 			break

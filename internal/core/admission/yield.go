@@ -17,9 +17,12 @@ import (
 // Valids keep up with their own bids. That is a bet on its next launch, and four things call it off: its Valids stop or fall
 // behind, a bid here stands unbeaten, a bid here jumps, or the offers stop.
 const (
-	// A bet lasts for betPercent of a gap, within these limits. A bid that has stood unbeaten for standPercent of a bet no longer yields.
+	// A bet lasts for betPercent of a gap, within these limits.
 	betPercent, shortestBet, longestBet = 250, 70 * time.Millisecond, waitLimit / 4
-	standPercent                        = 60
+	// No bet outlasts a gap by over longestHole. The second-best-placed region fills gaps of over wideGap.
+	longestHole, wideGap = 100 * time.Millisecond, 55 * time.Millisecond
+	// A bid that has stood unbeaten for standPercent of a bet no longer yields.
+	standPercent = 60
 	// Bids rise fast if the region's best has been topped busyRungs times in two bets.
 	busyRungs = 4
 	// A burst opens with the first stream of offers in openingMemory. A rival that has kept up in that
@@ -122,7 +125,8 @@ func (s *scheduler) betOnTheOpening() {
 
 // bet returns how long a rival's next launch is waited for, given its gap.
 func (s *scheduler) bet(gap time.Duration) time.Duration {
-	return min(max(max(s.foreseen(s.list).gap(s.usualBytes), gap)*betPercent/100, shortestBet), longestBet)
+	gap = max(s.foreseen(s.list).gap(s.usualBytes), gap)
+	return min(max(gap*betPercent/100, shortestBet), gap+longestHole, longestBet)
 }
 
 func (s *scheduler) betEnds() time.Duration {
@@ -145,7 +149,7 @@ func (s *scheduler) onLaunch(entry roster.RelayID, m *message.Valid) {
 		return
 	}
 	s.floors[rival] += (m.Floor - s.floors[rival]) / time.Duration(1+(floorMemory-1)*oneIf(s.floors[rival] != 0))
-	if m.Bid.Key != s.race.key || !s.betterPlaced(rival) || s.outpaces(rival, m.Gap) {
+	if m.Bid.Key != s.race.key || !s.betterPlaced(rival) || s.outpaces(rival, m.Gap) || s.helps(m.Gap) {
 		return
 	}
 	// A launch from here would have had to leave so much sooner to match it. The rival is allowed a bet's worth more.
@@ -172,6 +176,15 @@ func (s *scheduler) betterPlaced(rival roster.Region) bool {
 func (s *scheduler) outpaces(rival roster.Region, gap time.Duration) bool {
 	own := s.foreseen(s.list).gap(max(s.usualBytes, unknownBytes))
 	return gap > own*slowPercent/100+s.floors[s.Self.Region]-s.floors[rival]
+}
+
+// helps reports whether this is the second-best-placed region, and the best leaves wide gaps in a network that has room.
+func (s *scheduler) helps(gap time.Duration) bool {
+	ahead := 0
+	for rival := range s.Peers.Live(s.Now).All {
+		ahead += oneIf(s.betterPlaced(rival))
+	}
+	return ahead == 1 && gap > wideGap && s.Peers.Backlog() < usualBacklog
 }
 
 // yieldsUntil returns until when a bid waits for a rival to overtake it.

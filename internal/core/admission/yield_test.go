@@ -20,6 +20,8 @@ type contest struct {
 	lag   time.Duration
 	// slower is how much longer the rival says that its gap is.
 	slower time.Duration
+	// upload is how slow this region's uploads are.
+	upload lateness
 	// These change what happens from the middle of the burst on.
 	rivalStops, valuesStop, valuesJump, offersStop bool
 	replaceable, falseClaim                        bool
@@ -34,6 +36,7 @@ func (c contest) grants() (times []time.Duration) {
 		own, rival = rival, own
 	}
 	r := newRelayOf(host.New(rostertest.Voters(1, 1, 1), own, 12*time.Second, 1, start))
+	r.scheduler.gauge.uploads = latest{c.upload, c.upload, c.upload}
 	valid := func(from roster.RelayID, wei time.Duration) {
 		r.hear(from, &message.Valid{Bid: auction.Bid{Key: onSale, Rank: rank(uint64(wei), 1)}, Gap: 20*ms + c.slower, Floor: 100*ms + time.Duration(from)*ms})
 	}
@@ -72,6 +75,8 @@ func TestARegionYieldsToABetterPlacedOneThatKeepsUp(t *testing.T) {
 	assert.Greater(t, len(contest{lag: 30 * ms, first: true}.grants()), 30, "or each would wait for the other")
 	assert.Greater(t, len(contest{lag: 100 * ms}.grants()), 30, "the rival's builders are weaker")
 	assert.Greater(t, len(contest{lag: 30 * ms, slower: 60 * ms}.grants()), 30, "the rival's machines are starved")
+	assert.Empty(t, contest{lag: 30 * ms, slower: 30 * ms, upload: lateness(50 * ms)}.grants())
+	assert.NotEmpty(t, contest{lag: 30 * ms, slower: 40 * ms, upload: lateness(50 * ms)}.grants(), "its gaps are wide enough for two")
 	assert.Empty(t, contest{lag: 30 * ms, falseClaim: true}.grants())
 	assert.NotEmpty(t, contest{lag: 30 * ms, replaceable: true}.grants(), "a higher bid does not stand in for one that may outlast it")
 }
