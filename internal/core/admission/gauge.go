@@ -16,7 +16,7 @@ const (
 	gapPercent = 75
 	// Small bids say little of large ones, unless a megabyte of those is uploaded in quickUpload.
 	quickUpload = 60 * time.Millisecond
-	// Nothing that fewer launches could cure makes a byte cost more than slowestByte. longestGap leaves a waiting bid time for its turn.
+	// Nothing that fewer launches could cure makes a byte cost more than twice slowestByte. longestGap leaves a waiting bid time for its turn.
 	slowestByte, longestGap = 700 * time.Nanosecond, waitLimit * 2 / 3
 )
 
@@ -35,7 +35,7 @@ func (l lateness) delay(bytes int) time.Duration {
 
 // gap returns how long after such a launch the next may follow.
 func (l lateness) gap(bytes int) time.Duration {
-	return min(l.delay(bytes)*gapPercent/100, time.Duration(launchBytes+bytes)*slowestByte, longestGap)
+	return min(l.delay(bytes)*gapPercent/100, time.Duration(launchBytes+2*bytes)*slowestByte, longestGap)
 }
 
 // latest has the last three of some timings.
