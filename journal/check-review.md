@@ -953,3 +953,13 @@ Three cases were added, and none changed.
 ## Digests in one string
 
 `FuzzPeerRequests` demands a table's 4,096 digests as one string of that length, where it demanded 4,096 items. This awaits a second reader.
+
+## Tests of the window, and of the controller that replaced it
+
+These await a second reader.
+
+- `admission/gauge_test.go` and `backlog_test.go` tested the window, its square law, the rest and late timers, which are gone. `gauge_test.go`, `watch_test.go` and the simulator's `overload_test.go` test the same needs of the controller: it backs off, never stops, ignores one stall or slow builder, and recovers.
+- `TestRegionsTakeTurnsJustAfterAnOverload`, which was expected to fail for S10, is gone. `TestASlotSellsOnFullCoresOrInterfacesAndTheNextIsAsFastAsEver` carries that mark, for its three cases together, since 200 Mbit a second passes or fails with the dice. Y8's test now passes.
+- In `scheduler_test.go`, four tests that read the window's bytes now read the time of the next grant, and a loan goes to one relay. `TestASchedulerThatIsNoLongerUsedStopsLending` swings by a bet, and not by late timers.
+- `TestBidsGoToASpareRegionIfThereIsRoom` has two levels of room where it had three. `TestALargeBidIsNotSentAgainWhileQueuesExplainItsDelay` gives the bid its own region's receipt before it demands a quick retry: with none, a retry of 3 MB now waits 2 s.
+- The mutant "an upload that does not end is passed over" edits the new line.
