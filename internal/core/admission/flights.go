@@ -214,9 +214,12 @@ func (fs *flights) next(of []*flight) (at, hastened time.Duration) {
 	for _, until := range fs.sharesUntil {
 		halves += lateness(oneIf(fs.Now < until))
 	}
-	foreseen := fs.foreseen(of) * halves / 2
+	foreseen, eachByte := fs.foreseen(of)*halves/2, slowestByte
+	if fs.Peers.Backlog() > usualBacklog {
+		eachByte *= 2
+	}
 	for _, f := range of {
-		gap := foreseen.gap(f.bytes)
+		gap := foreseen.gapUpTo(f.bytes, eachByte)
 		if f.uploading || fs.awaited(f) {
 			gap = max(gap, fs.untried(fs.Now, f.bytes))
 		}

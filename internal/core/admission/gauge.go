@@ -16,7 +16,7 @@ const (
 	gapPercent = 75
 	// Small bids say little of large ones, unless a megabyte of those is uploaded in quickUpload.
 	quickUpload = 60 * time.Millisecond
-	// Nothing that fewer launches could cure makes a byte cost more than twice slowestByte. longestGap leaves a waiting bid time for its turn.
+	// Nothing that fewer launches could cure makes a byte cost more than slowestByte, or twice that while the whole network is behind. longestGap leaves a waiting bid time for its turn.
 	slowestByte, longestGap = 700 * time.Nanosecond, waitLimit * 2 / 3
 )
 
@@ -34,8 +34,10 @@ func (l lateness) delay(bytes int) time.Duration {
 }
 
 // gap returns how long after such a launch the next may follow.
-func (l lateness) gap(bytes int) time.Duration {
-	return min(l.delay(bytes)*gapPercent/100, time.Duration(launchBytes+2*bytes)*slowestByte, longestGap)
+func (l lateness) gap(bytes int) time.Duration { return l.gapUpTo(bytes, slowestByte) }
+
+func (l lateness) gapUpTo(bytes int, eachByte time.Duration) time.Duration {
+	return min(l.delay(bytes)*gapPercent/100, launchBytes*slowestByte+time.Duration(bytes)*eachByte, longestGap)
 }
 
 // latest has the last three of some timings.

@@ -43,7 +43,7 @@ func TestTheGapFollowsHowLateLaunchesAreStored(t *testing.T) {
 	assert.InEpsilon(t, 30*ms, gap(20*ms, 20*ms), 0.01)
 	assert.InEpsilon(t, 315*ms, gap(20*ms, 400*ms), 0.01, "no core is full, so it is a link or a disk")
 	assert.InEpsilon(t, 165*ms, gap(time.Second, 20*ms), 0.01, "slow uploads hold others back for no longer than one can")
-	assert.InEpsilon(t, 1470*ms, gap(20*ms, 2500*ms), 0.01)
+	assert.InEpsilon(t, 770*ms, gap(20*ms, 1200*ms), 0.01)
 	assert.Less(t, after(20_000, 0, time.Second).scheduler.usualGap(), 100*ms, "fewer of such small bids would cure nothing")
 	assert.Less(t, after(8_000_000, 0, 1200*ms).waitAfter(40_000_000), waitLimit)
 }
@@ -68,7 +68,7 @@ func TestLaunchesSlowDownWhileNoneIsStoredAndNeverStop(t *testing.T) {
 		waits = append(waits, r.untilGranted(true))
 	}
 	assert.Less(t, len(waits), 22, "at the first gap there would be 200: %v", waits)
-	assert.Less(t, waits[len(waits)-1], longestGap)
+	assert.Less(t, waits[len(waits)-1], time.Second)
 }
 
 func TestABidIsGrantedSoonAfterAnOverloadHasEnded(t *testing.T) {

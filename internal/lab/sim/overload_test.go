@@ -82,6 +82,12 @@ func sellUnder(t *testing.T, shortage Shortage, bytes int) (breach error) {
 		case after > before*5/4:
 			breach = fmt.Errorf("the next slot took %v over a bid, where the last took %v", after, before)
 		}
+		s.violations = slices.DeleteFunc(s.violations, func(v Violation) bool {
+			if v.Property == Available { // a refused bid, since every header was judged above
+				breach = errors.Join(breach, errors.New(v.String()))
+			}
+			return v.Property == Available
+		})
 	})
 	return breach
 }
