@@ -49,6 +49,9 @@ No rule can tell a perfect replay from the first time, or one network from its c
 - Two rosters serve one slot, as when a network is founded again while the old one runs. A clone can cause that too, if a partition lasts until the other side has moved seats.
 - The memory of a running relay is copied or rolled back. Its leaves are then good for at most two slots.
 
+A node's announcements first counted as its word too, in case it gave no distance from its head after a missed block. A tester (a model) saw by reading that a restart forgets them, so wrong clocks alone could then lease a slot again.
+Only what a node says when it is asked counts now. The simulator had one reading of each node, and so could not show this.
+
 ## What it costs
 
 A voter keeps a leaf for the envelope and its share of 16 bids in hand for the slot on sale, and asks for more as it spends them. That is two rounds of calls to every voter in each slot: one to see who is sure, and one for the leaves.

@@ -210,7 +210,6 @@ func (r *Relay) now() node.Time {
 
 func (r *Relay) observe(view auction.FeedView) {
 	r.slots.Observe(view)
-	r.leases.Observe(view)
 	r.driver.step(node.Observed{View: view})
 }
 

@@ -39,8 +39,8 @@ type LeasesConfig struct {
 // Leases runs package leases on the network. A voter needs it even if it has no key. It is safe for concurrent use.
 type Leases struct {
 	LeasesConfig
-	// polled and announced are the slots that the beacon nodes have on sale, by their own account and by their events.
-	polled, announced atomic.Uint64
+	// polled is the slot that the beacon nodes say is on sale. Their events do not count, since the next run could not hear those again.
+	polled atomic.Uint64
 	// signs is set if the relay has the key, and ready if it also has a leaf for the nearest slot's envelope.
 	signs, ready atomic.Bool
 	// lacking is the slot since which it has not, or zero.
@@ -64,22 +64,9 @@ func NewLeases(config LeasesConfig) *Leases {
 	return l
 }
 
-// Observe notes the slots that the relay's beacon nodes announce. Some report no distance from their head, even after missed blocks.
-func (l *Leases) Observe(view auction.FeedView) {
-	var newest auction.Slot
-	for _, opening := range view.Openings {
-		newest = max(newest, opening.Key.Slot)
-	}
-	l.announced.Store(uint64(newest))
-}
-
 // reading must be taken under the lock, so that no answer rests on a time from before a pause.
 func (l *Leases) reading() leases.Reading {
-	now := leases.Reading{Clock: l.Now().Sub(l.Network.GenesisTime), Mono: l.Monotonic()}
-	if polled := l.polled.Load(); polled != 0 {
-		now.Chain = auction.Slot(max(polled, l.announced.Load()))
-	}
-	return now
+	return leases.Reading{Clock: l.Now().Sub(l.Network.GenesisTime), Mono: l.Monotonic(), Chain: auction.Slot(l.polled.Load())}
 }
 
 func (l *Leases) firstSlot() (_ auction.Slot, scheduled bool) {
