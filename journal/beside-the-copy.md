@@ -50,6 +50,9 @@ At first one slow bid could set its relay's slack to 150 ms, since a quantile of
 On 40 real relays, two slots of `osprey` on a machine that others were using took 184 / 246 to everywhere, and a dated getHeader 6.6 / 16.8, where a status request took 2.7 / 16.6.
 Another run, which the machine starved, took 370 / 811 and 36 / 243. It broke the rule of 200 ms, and refused none.
 
+The stream of top bids showed a bid at its date, though voters that heard of it late still gave that moment to the last. With news up to 150 ms late that was 8 showings of 321.
+Waiting whenever the words proved a lower bid cured none, since they proved nothing yet. A relay now waits for proof if some region is known to have passed the bid by, which cured all 8.
+
 ## Faults
 
 These are simulated. Each cell has the requests that healthy relays refused, and the p99 wait in ms. No round had two winners.

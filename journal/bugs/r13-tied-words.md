@@ -55,3 +55,8 @@ The last row is worse than it need be, since only wholly silent regions were dou
 With the first round left as it is, the same second round refused 2 and 13 in the first two rows, and one date had two winners.
 
 **Not built.** A bid's holders hear of it before they speak for its moment, so only their low echoes might need a second round. One winner would then rest on stamps and on holders' memory, and no attempt warns of a cut.
+
+## With longer leads
+
+Since relays [agree beside the copy](../beside-the-copy.md), words lead by up to 90 ms where they led by 30. With two regions of five cut off, 57 of 7,500 requests are refused where 21 were.
+In the eight seeds that were read, the low voter had mostly spoken for the date before it knew of the bid, or before both lost regions had been silent for long enough. With one region of five cut off in a burst of large bids, 16 of 15,127 were refused, which was not traced.

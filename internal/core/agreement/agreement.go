@@ -152,6 +152,21 @@ func (w *Words) InEveryQuorum(bid *auction.Bid, moment message.Milli) bool {
 	return !w.isQuorum(^echoing)
 }
 
+// PassedBySomeRegion reports whether most of some region's voters are known to echo less than a bid at a moment.
+func (w *Words) PassedBySomeRegion(bid *auction.Bid, moment message.Milli) bool {
+	lower := w.reaching(moment)
+	unread := lower
+	for _, e := range slices.Backward(w.of(bid.Key)) {
+		if e.from > moment {
+			continue
+		} else if e.bid == nil || e.bid != nothing && register.Compare(e.bid, bid) >= 0 {
+			lower &^= e.voters & unread
+		}
+		unread &^= e.voters
+	}
+	return slices.ContainsFunc(w.regions, func(region Voters) bool { return 2*bits.OnesCount64(lower&region) > bits.OnesCount64(region) })
+}
+
 func (w *Words) of(key auction.Key) []echo {
 	if at := slices.IndexFunc(w.auctions, func(a echoes) bool { return a.key == key }); at >= 0 {
 		return w.auctions[at].list

@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/opinions"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/tips"
@@ -24,7 +25,9 @@ const (
 	patience = 180 * time.Millisecond
 	// proofPatience is how long it waits for proof. A late header is worth more than none, and by then P2 rules out a winner that has been beaten.
 	proofPatience = 400 * time.Millisecond
-	maxWaiting    = 10_000
+	// recheck is how soon a leader that has yet to win is looked at again.
+	recheck    = 2 * time.Millisecond
+	maxWaiting = 10_000
 )
 
 var (
@@ -190,7 +193,7 @@ func (s *Server) announceLeader(a *window.Auction) {
 		h.WakeAt(h.Now + wait)
 	}
 	winner, last := a.Lanes().Winner(a.Key, &a.Register, h.NetworkTime, h.Now), s.leaders[a.Key.Bare()]
-	if winner != nil && winner == last || winner == nil && !s.isNewlyVacant(a, last) {
+	if winner != nil && winner == last || winner == nil && !s.isNewlyVacant(a, last) || s.mayWinOnlyLater(a, winner, last) {
 		return
 	}
 	if _, served := s.servedUntil(a, auction.Hash{}); served {
@@ -203,6 +206,20 @@ func (s *Server) announceLeader(a *window.Auction) {
 			s.Opinions.Leads(winner)
 		}
 	}
+}
+
+// mayWinOnlyLater reports whether some region has heard of a leader too late to echo it yet, so that a proposer may still get the last.
+func (s *Server) mayWinOnlyLater(a *window.Auction, bid, last *auction.Bid) bool {
+	h, words := s.host, s.gossip.Visibility.Words()
+	now := message.MilliOf(h.NetworkTime)
+	if register.Compare(bid, last) <= 0 || !words.PassedBySomeRegion(bid, now) || a.Register.Outdated(last, h.Now) || a.Lanes().Outdate(a.Key, last, h.Now) {
+		return false
+	}
+	if winner, proved := words.Winner(a.Key, now); proved && register.Compare(winner, bid) >= 0 {
+		return false
+	}
+	h.WakeAt(h.Now + recheck)
+	return true
 }
 
 // servedUntil reports whether a query that names a root, or with zero none, would be served from an auction, and until when.

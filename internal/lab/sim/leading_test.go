@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+)
+
+// The stream of top bids is how a bid's speed is measured. Late news has voters echo a bid only after its date.
+func TestNoTopBidIsShownBeforeADatedRequestWouldGetIt(t *testing.T) {
+	t.Parallel()
+	late := []reflect.Type{reflect.TypeFor[*message.Valid](), reflect.TypeFor[*message.Copy](), reflect.TypeFor[*message.Receipt]()}
+	for name, sky := range map[string]weather{"on time": {}, "late": {delay: 0.7, longestDelay: 150 * ms, kinds: late}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, key := nearSlot(t, 0, 100)
+			s.storm(sky, time.Hour)
+			shown, early := 0, 0
+			s.ledger.onLeading = func(p *process, b *bid) {
+				shown++
+				s.after(0, func() {
+					s.askHeader(p.relay, key, new(s.now), func(a host.Answer) {
+						if a.Bid != nil && b.Rank.Beats(&a.Bid.Rank) {
+							early++
+						}
+					})
+				})
+			}
+			s.bidInTurn(key, 10_000, 25*ms, 700*ms)
+			s.runFor(1900 * ms)
+			require.Greater(t, shown, 200)
+			if early > 0 {
+				s.violate(Agreed, "%d of %d top bids were shown before a proposer would get them", early, shown)
+			}
+			s.demandNoViolation()
+		})
+	}
+}
