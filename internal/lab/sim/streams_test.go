@@ -57,9 +57,22 @@ func TestStreamsFollowABuilderThatReplacesFasterThanItIsSimulated(t *testing.T) 
 						})
 					}
 					sent := s.stream(key, 2*time.Second)
+					if step < 0 {
+						return // a lowered bid is cut at once, and so may be gone before it has passed
+					}
+					// The simulator's times are drawn, and say how many bids pass before a later one.
+					var led []uint64
+					for _, b := range s.replacements.answered {
+						overtakes := func(later replacement) bool { return later.stored && later.sequence > b.sequence && later.at < b.at+30*ms }
+						if b.stored && b.at > s.now-2*time.Second && b.at < s.now-50*ms && !slices.ContainsFunc(s.replacements.answered, overtakes) {
+							led = append(led, b.Rank.Value.Big().Uint64())
+						}
+					}
+					require.GreaterOrEqual(t, len(led), 3)
 					for _, r := range s.relays {
-						// A lowered bid is cut at once, and so may be gone before it has passed.
-						require.True(t, step < 0 || len(sent[r]) > 5, "%v sent %v", r, sent[r])
+						// One may be cut as it lands, for the sake of the answers that wait behind it.
+						missed := slices.DeleteFunc(slices.Clone(led), func(value uint64) bool { return slices.Contains(sent[r], value) })
+						require.LessOrEqual(t, len(missed), 1, "%v sent %v of %v", r, sent[r], led)
 					}
 				})
 			})
