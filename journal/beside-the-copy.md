@@ -23,6 +23,7 @@ So the only cures are to echo fewer such bids, and to finish the rest.
 | Echo a bid that is known only by a receipt | 48 of 40,000 refused as a region was cut off. Voters that speak early had passed its date, and those that speak late then tied with them. Without it, none |
 | **Coordinators finish an echoed bid** | Chosen. Without it, 285 of 950 were refused when the entry relay died and two regions' disks failed |
 | Finish as soon as any receipt is 30 ms late | It fed on itself. With 20 simulated relays short of CPU, bytes between regions rose from 114 MB to 124–144, and p99 from 234–260 ms to 259–345. A live region now has 60 ms past the date |
+| Finish through one of the first holders | It was believed to have the pieces, and lost a round trip asking for them. With two regions flapping, 36 of 2,880 answers took over 200 ms. Another voter is now asked |
 | **The echo falls 150 ms after the date** | Chosen. Without it every later date was refused. The region's bids are then echoed only once stored, so slow disks cost one such gap and not one for each bid |
 
 A sweep found one more kind. Two of four voters refused to hold a pledge, and all four echoed it. A voter now backs only a pledge that it would hold.

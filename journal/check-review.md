@@ -931,7 +931,7 @@ Its test is a plain one. It shares the body of `TestNoNetworkIsFoundedAgainOverA
 - `TestRepairIsZeroOnlyWhenEveryBidIsSafe` failed at 264b45bf on seed 132, and now on seed 1. There a leaver was given up while every bid was safe, and over a minute later most voters were wiped. The test then demanded the copy on that leaver's disk. It now deletes a leaver's disk once every running voter has given it up and a quorum has all its bids. One that is given up too soon keeps its disk, and fails the test as before.
 - The pinned layout of a checkpoint has lost `Progress.Attempts`. That was the last field of its struct, and no checkpoint ever filled it. `TestProgressThatEndsWithAttemptsIsRead` reads the old bytes.
 - **Weaker in one of 45 cases:** `TestOneWinnerWhereExchangesSayLittleOfTheTime` now lets a relay whose clock is 135 ms fast refuse a date that is 150 ms old, as it already did for slow links out. That is 285 ms old by its clock, and the conditions allow it. At feff4c86, before this design, the case failed on 9 of 12 seeds. It still demands one winner.
-- `TestStreamsFollowABuilderThatReplacesFasterThanItIsSimulated` demanded five new values in 2 s, but the drawn simulator does not always pass so many in order. It failed on 1 of 40 seeds at feff4c86, and now on its first. It now demands all but one of the bids that passed and led for 30 ms, of which there must be three. That is about 17 values with the faster simulator, and may be fewer than five with the slower.
+- `TestStreamsFollowABuilderThatReplacesFasterThanItIsSimulated` demanded five new values in 2 s, but the drawn simulator does not always pass so many in order. It failed on 1 of 40 seeds at feff4c86, and now on its first. It now demands all but one of the bids that passed and led for 30 ms, of which there must be three. That is about 17 values with the faster simulator, and may be fewer than five with the slower. The new check also fails on 1 of 40 seeds (27), where two are cut as they land.
 - `TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting` asked 50 ms after the acknowledgement, though the two runs are drawn up to 50 ms apart. At feff4c86 it failed on 24 of 40 seeds. It now asks 100 ms after, and passes all 40. Its mutant is still caught.
 
 ## `demandValues`, block by block

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/visibility"
@@ -46,11 +47,23 @@ func (r *Replicator) finish(f *facts, stranded visibility.Stranded) {
 		if f.finishes == 0 && slices.ContainsFunc(slices.Collect((held&^silent).All), nearer) {
 			continue
 		}
-		if coordinator, found := r.coordinatorFor(region, f.slot, f.finishes); found {
+		if coordinator, found := r.finisherIn(region, f); found {
+			f.sentTo = append(f.sentTo, coordinator)
 			order := *f.copy
 			order.Holders, order.Staged, order.Date = placement.At(coordinator), false, &stranded.Date
 			r.Counts.Finishes++
 			r.SendPayload(host.Direct(coordinator), f.bid.Ref(), &order, host.Normal)
 		}
 	}
+}
+
+// finisherIn prefers a voter that has not been sent the payload. One that has would be sent only its list of pieces, and have to ask for those that were lost.
+func (r *Replicator) finisherIn(region roster.Region, f *facts) (_ roster.RelayID, found bool) {
+	coordinator, found := r.coordinatorFor(region, f.slot, f.finishes)
+	for _, voter := range r.Peers.AbleVoters(region, uint64(f.slot), message.Holds, r.Now) {
+		if found && !slices.Contains(f.sentTo, voter) {
+			return voter, true
+		}
+	}
+	return coordinator, found
 }

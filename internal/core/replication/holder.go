@@ -48,6 +48,10 @@ func (r *Replicator) OnCopy(order *message.Copy, bid *auction.Bid) {
 			r.mergeIfStored(f)
 		}
 	}
+	if bid.Key.Slot >= r.window.Oldest() {
+		f := r.factsOf(bid.Key.Slot, bid.StepID())
+		f.sentTo = append(f.sentTo, order.Holders.Relays()...)
+	}
 	name := message.Write{Slot: bid.Key.Slot, ID: bid.StepID(), Entry: order.Entry, Staged: order.Staged}
 	if group[0] == r.Self.ID {
 		w := r.write(name)

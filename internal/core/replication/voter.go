@@ -28,6 +28,8 @@ type facts struct {
 	// launch is set if it entered here, and copy if this relay has issued a receipt for it.
 	launch *launch
 	copy   *message.Copy
+	// sentTo are the relays that this one believes to have been sent its pieces.
+	sentTo []roster.RelayID
 	// finishes counts this relay's tries to see it through.
 	finishes int
 	finishAt time.Duration
