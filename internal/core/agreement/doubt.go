@@ -1,7 +1,6 @@
 package agreement
 
 import (
-	"math"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -63,25 +62,12 @@ func shifted(doubts []message.Doubt, by message.Milli) []message.Doubt {
 	return doubts
 }
 
-// trail is how far a word may be behind its region's furthest before its voter seems lost.
-const trail = 100
-
-// OrTrailing adds to some voters those whose words are that far behind, if that leaves a quorum.
-func (w *Words) OrTrailing(spare Voters) Voters {
-	voters := spare
-	for _, region := range w.regions {
-		furthest := message.Milli(math.MinInt32)
-		for seat, s := range w.spans {
-			if s.given && region&(1<<seat) != 0 {
-				furthest = max(furthest, s.until)
-			}
-		}
-		voters |= region &^ w.reaching(furthest-trail)
+// OrTrailing adds to some voters those whose words do not reach a moment, if that leaves a quorum.
+func (w *Words) OrTrailing(spare Voters, moment message.Milli) Voters {
+	if more := spare | (1<<len(w.spans)-1)&^w.reaching(moment); !w.blocks(more) {
+		return more
 	}
-	if w.blocks(voters) {
-		return spare
-	}
-	return voters
+	return spare
 }
 
 // Spare returns the voters that have no word, and as many of some regions, in order, as leave a quorum.

@@ -60,11 +60,11 @@ func TestAMomentHasOneWinnerWhateverIsDoubtedOrForgotten(t *testing.T) {
 	assert.Greater(t, compared, 20_000)
 }
 
-func TestAVoterWhoseWordTrailsItsRegionsCanBeSpared(t *testing.T) {
+func TestVotersWhoseWordsTrailCanBeSparedIfThatLeavesAQuorum(t *testing.T) {
 	w := New(rostertest.Voters(3, 3, 3))
 	for voter := range roster.RelayID(9) {
-		w = w.Say(voter, 0, 100, 0, nil, 0)
+		w = w.Say(voter, 0, 100+message.Milli(voter), 0, nil, 0)
 	}
-	assert.Zero(t, w.Say(2, 100, 99+trail, 0, nil, 0).OrTrailing(0))
-	assert.EqualValues(t, 0b011, w.Say(2, 100, 100+trail, 0, nil, 0).OrTrailing(0))
+	assert.EqualValues(t, 0b011, w.OrTrailing(0, 101))
+	assert.Zero(t, w.OrTrailing(0, 104))
 }

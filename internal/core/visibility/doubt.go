@@ -60,9 +60,9 @@ func (t *Table) doubted(passing bool) agreement.Voters {
 	if lost != 0 {
 		spare = t.words.Spare(slices.SortedStableFunc(lost.All, func(a, b roster.Region) int { return cmp.Compare(t.heardAt[a], t.heardAt[b]) }))
 	}
-	// Words that are only pulled trail for no fault.
+	// A pushed word that is further behind than any bid can hold it is a lost voter's.
 	if passing && t.host.Now-quiet-2*t.host.Peers.Farthest() > t.beatingSince {
-		spare = t.words.OrTrailing(spare)
+		spare = t.words.OrTrailing(spare, t.after(-t.host.Peers.Farthest()-2*Beat)-lateness)
 	}
 	return spare
 }
