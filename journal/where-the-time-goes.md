@@ -55,3 +55,7 @@ A second of the burst had 49 launches on one machine, of which 31 led, and 28 to
 
 **Why the last were last.** On one machine there is no tail among relays, and the slow bids are those that fall in a gap between launches. On forty the tail is a slower machine.
 With seed 7211, one relay that lost 63% of its CPU was last for 97% of the slowest tenth, and 300 ms behind the rest. With seed 7212 no one relay was last for over 20%. Less CPU for each relay shortens that tail.
+
+## The second question for separate machines
+
+The first build with the redesign, 0ec9e21d, was faster on one machine and far slower than v0.6.1 on forty starved ones. Which of its extra work is to blame: the fourth region's copies, the hedges that go to starved voters, or the finishing of echoed bids?
