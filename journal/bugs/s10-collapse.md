@@ -63,7 +63,7 @@ It costs a healthy network nothing that three alternating runs could show. `ospr
 
 ## What is left
 
-- Queues show only after bids have left. After each lull every region sends one, often the same one, and relays are stale for a second or two. `TestRegionsTakeTurnsJustAfterAnOverload` is expected to fail.
+- Queues show only after bids have left. After each lull every region sends one, often the same one, and relays are stale for a second or two. `TestASlotSellsOnFullCoresOrInterfacesAndTheNextIsAsFastAsEver` is expected to fail, also for full interfaces. [The controller](../one-controller.md#overload) has the figures.
 - Deliveries took up to 2.2 s, and 2.6 s with the last row's relays. When beacon nodes are slow, each relay that has the signed block sends the payload to every region.
 - In most of these runs the checker found one or two dates with two winners. In the five that were traced, one side of the split had read the request 171 to 501 ms after its date, which then binds no relay.
   The requests pass through the devnet's proxy, which was as short of CPU as the relays, and the checker cannot see that wait.
