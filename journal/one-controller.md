@@ -89,7 +89,8 @@ Those at 100 and 200 Mbit/s broke P1's rule that the best bid is taken, before a
 ## Separate machines
 
 The first form that was merged was worse than v0.6.1 on 40 starved machines: 357 / 1,117 against 295 / 467. It copied to five regions, and a few slow holders braked the one region that launched.
-So further regions now need prompt copies, the backlog brakes only past 400 ms, no region yields to a far slower one, and a second fills wide gaps. Those four have not been timed there, and the simulator shows no gain from the last.
+On calmer hosts, and with less eager finishing of stranded bids, it was level: 222 / 341 against 225 / 337.
+Further regions now need prompt copies, the backlog brakes only past 400 ms, no region yields to a far slower one, and a second fills wide gaps. Those four have not been timed there, and the simulator shows no gain from the last.
 Slow holders are still passed over only when their own timers are 8 ms late.
 
 ## What failed
