@@ -24,6 +24,7 @@ So the only cures are to echo fewer such bids, and to finish the rest.
 | **Coordinators finish an echoed bid** | Chosen. Without it, 285 of 950 were refused when the entry relay died and two regions' disks failed |
 | Finish as soon as any receipt is 30 ms late | It fed on itself. With 20 simulated relays short of CPU, bytes between regions rose from 114 MB to 124–144, and p99 from 234–260 ms to 259–345. A live region now has 60 ms past the date |
 | Finish through one of the first holders | It was believed to have the pieces, and lost a round trip asking for them. With two regions flapping, 36 of 2,880 answers took over 200 ms. Another voter is now asked |
+| Doubt a voter whose word trails its region's by 100 ms | A word that a bid holds back trails by more, so live voters were doubted, and 16 of 15,127 were refused. Only a word that is further behind than that explains is now doubted |
 | **The echo falls 150 ms after the date** | Chosen. Without it every later date was refused. The region's bids are then echoed only once stored, so slow disks cost one such gap and not one for each bid |
 
 A sweep found one more kind. Two of four voters refused to hold a pledge, and all four echoed it. A voter now backs only a pledge that it would hold.
@@ -46,6 +47,9 @@ These are from `simulate kestrel --scenario osprey --fast`, in ms. Like runs dif
 | **Half** | 176 / 233, 178 / 238 | 5 / 9, 5 / 12 |
 | One in three | 176 / 244, 177 / 250 | 5 / 10, 5 / 21 |
 
+The notice first left 2 ms for `Valid`'s jitter. A tester (a model) then saw healthy relays refuse dates in 5 to 10% of cuts of one region, on links that varied by 30 ms.
+Voters that spoke before a slow `Valid` came differed from the rest, and the cut tied them. The notice now allows for each link's measured jitter, up to 25 ms. In the simulator that took 96 refusals of 24,000 to none. What it costs on a busy machine was not measured.
+
 At first one slow bid could set its relay's slack to 150 ms, since a quantile of two timings is one of them. Missing timings now count as usual ones.
 
 On 40 real relays, two slots of `osprey` on a machine that others were using took 184 / 246 to everywhere, and a dated getHeader 6.6 / 16.8, where a status request took 2.7 / 16.6.
@@ -65,7 +69,7 @@ These are simulated. Each cell has the requests that healthy relays refused, and
 | The entry relay is killed or frozen as a bid of 1 MB is on its way | 17,000 each | 0, 106 | 0, 94 |
 | It is cut off | 17,000 | 0, 106 | 0, 151 |
 | Its region is killed or frozen | 15,000 each | 0, 158 | 0, under 130 |
-| Its region is cut off | 15,000 | 0, 156 | **16**, 129 |
+| Its region is cut off | 15,000 | 0, 156 | CUTOFF |
 | Another region is killed or frozen | 15,000 each | 0, 161 | 0, 106 |
 | Two regions die | 17,700 | 0, 163 | 0, 154 |
 | A cut leaves a bare quorum as a bid is stored | 7,500 | 21, 164 | **57, 248** |

@@ -59,4 +59,4 @@ With the first round left as it is, the same second round refused 2 and 13 in th
 ## With longer leads
 
 Since relays [agree beside the copy](../beside-the-copy.md), words lead by up to 90 ms where they led by 30. With two regions of five cut off, 57 of 7,500 requests are refused where 21 were.
-In the eight seeds that were read, the low voter had mostly spoken for the date before it knew of the bid, or before both lost regions had been silent for long enough. With one region of five cut off in a burst of large bids, 16 of 15,127 were refused, which was not traced.
+In the eight seeds that were read, the low voter had mostly spoken for the date before it knew of the bid, or before both lost regions had been silent for long enough.

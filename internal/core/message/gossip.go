@@ -102,6 +102,8 @@ type Path struct {
 	// Cut says that direct messages do not arrive. Hop is then a relay that forwards, if one is known.
 	Cut bool
 	Hop *roster.RelayID
+	// Jitter is how much longer than their shortest the round trips have lately been.
+	Jitter time.Duration
 }
 
 // WrittenAfter returns a time on the asker's clock before which the reply cannot have been written.

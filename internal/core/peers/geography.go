@@ -70,3 +70,6 @@ func (v *View) Floor(from, holders roster.Regions, now time.Duration) (floor tim
 	}
 	return floor
 }
+
+// Jitter returns about the most that a packet to a region takes over the shortest, which is the mean for both ways together.
+func (v *View) Jitter(region roster.Region) time.Duration { return v.paths[region].Jitter }

@@ -49,7 +49,7 @@ func newLink(roundTrip time.Duration) link {
 func (l *link) hasHop(now time.Duration) bool { return l.cut && now-l.hopAt < linkSilence }
 
 func (l *link) path(now time.Duration) message.Path {
-	path := message.Path{RoundTrip: l.roundTrip, Reach: l.reach, Cut: l.cut}
+	path := message.Path{RoundTrip: l.roundTrip, Reach: l.reach, Cut: l.cut, Jitter: l.queue.excess}
 	if l.hasHop(now) {
 		path.Hop = new(l.hop)
 	}

@@ -19,6 +19,8 @@ const (
 	hop = 2 * time.Millisecond
 	// wordPad is how much longer a word lasts than its way takes. A whole beat would save the farthest relay 1 ms, and cost each bid 4.
 	wordPad = Beat/2 + hop
+	// maxJitter is the most that a date allows for. More is a queue, and would only delay every bid.
+	maxJitter = 25 * time.Millisecond
 	// maxDate is the furthest ahead that a relay with a right clock dates a bid.
 	maxDate = 2 * maxLead
 )
@@ -71,7 +73,8 @@ func (t *Table) makePlan() plan {
 	p.lead = min(leadOf(h.Self.Region), 2*h.Peers.Reach(h.Now)) // one that hears nobody has no use for a lead
 	for region := range p.live.All {
 		p.longestLead = max(p.longestLead, leadOf(region))
-		p.notice = max(p.notice, h.Peers.OneWay(h.Self.Region, region)+leadOf(region)+min(hop, pad))
+		margin := min(max(h.Peers.Jitter(region), hop), maxJitter, 4*pad)
+		p.notice = max(p.notice, h.Peers.OneWay(h.Self.Region, region)+leadOf(region)+margin)
 	}
 	return p
 }

@@ -192,3 +192,31 @@ func TestDatesAreAnsweredAtOnceOverShortAndLongLinks(t *testing.T) {
 		})
 	}
 }
+
+// A voter that spoke for a date before its Valid came would differ from the rest, and a cut would then tie them.
+func TestADateAllowsForItsLinksJitter(t *testing.T) {
+	t.Parallel()
+	got := &tally{}
+	var s story
+	for seed := range uint64(200) {
+		sh := shape{slotDuration: 3 * time.Second, linkPercent: 100}
+		for site := range kestrelRoundTrips {
+			sh.regions = append(sh.regions, region{site: site, voters: 1})
+		}
+		s = story{newWorld(sh, newDice(seed), Trace{}), t}
+		s.storm(weather{delay: 1, longestDelay: 30 * ms}, time.Hour)
+		s.startAll()
+		s.runUntil(s.slotStart(1) - 600*ms)
+		key, entry := s.open(1), s.relays[seed%5]
+		s.runFor(staleLimit)
+		for range 4 {
+			s.offer(s.risingBid(key, 10_000), entry)
+			s.runFor(45 * ms)
+		}
+		struck := only(entry)
+		s.after(s.upTo(130*ms), func() { s.partition(struck, time.Second) })
+		s.askFor(300*ms, key, &struck, got)
+		s.runFor(1400 * ms)
+	}
+	s.demandAnswers(got)
+}
