@@ -69,7 +69,7 @@ These are simulated. Each cell has the requests that healthy relays refused, and
 | The entry relay is killed or frozen as a bid of 1 MB is on its way | 17,000 each | 0, 106 | 0, 94 |
 | It is cut off | 17,000 | 0, 106 | 0, 151 |
 | Its region is killed or frozen | 15,000 each | 0, 158 | 0, under 130 |
-| Its region is cut off | 15,000 | 0, 156 | CUTOFF |
+| Its region is cut off | 15,000 | 0, 156 | 0, 127 |
 | Another region is killed or frozen | 15,000 each | 0, 161 | 0, 106 |
 | Two regions die | 17,700 | 0, 163 | 0, 154 |
 | A cut leaves a bare quorum as a bid is stored | 7,500 | 21, 164 | **57, 248** |

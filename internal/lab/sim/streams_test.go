@@ -60,14 +60,7 @@ func TestStreamsFollowABuilderThatReplacesFasterThanItIsSimulated(t *testing.T) 
 					if step < 0 {
 						return // a lowered bid is cut at once, and so may be gone before it has passed
 					}
-					// The simulator's times are drawn, and say how many bids pass before a later one.
-					var led []uint64
-					for _, b := range s.replacements.answered {
-						overtakes := func(later replacement) bool { return later.stored && later.sequence > b.sequence && later.at < b.at+30*ms }
-						if b.stored && b.at > s.now-2*time.Second && b.at < s.now-50*ms && !slices.ContainsFunc(s.replacements.answered, overtakes) {
-							led = append(led, b.Rank.Value.Big().Uint64())
-						}
-					}
+					led := s.ledSince(s.now - 2*time.Second)
 					require.GreaterOrEqual(t, len(led), 3)
 					for _, r := range s.relays {
 						// One may be cut as it lands, for the sake of the answers that wait behind it.
@@ -110,4 +103,17 @@ func TestAStreamDropsALoweredBidWhileTheLowerOneIsSimulated(t *testing.T) {
 		s.runFor(300 * ms)
 		require.Equal(t, []uint64{5}, s.stream(key, 100*ms)[entry])
 	})
+}
+
+// ledSince returns the values that were stored, and not at once replaced. The simulator's times are drawn, and say how many those are.
+func (s story) ledSince(since time.Duration) (led []uint64) {
+	for _, b := range s.replacements.answered {
+		overtakes := func(later replacement) bool {
+			return later.stored && later.sequence > b.sequence && later.at < b.at+30*ms
+		}
+		if b.stored && b.at > since && b.at < s.now-50*ms && !slices.ContainsFunc(s.replacements.answered, overtakes) {
+			led = append(led, b.Rank.Value.Big().Uint64())
+		}
+	}
+	return led
 }
