@@ -40,6 +40,8 @@ Turns need one period for all, which regions with their own feedback do not have
 | `osprey-pool` | 160 / 190 | 136 / 172 |
 | `osprey-jumping` | 161 / 240 | 148 / 218 |
 | `osprey-strong-tokyo` | 236 / 320 | 204 / **361**, and 200 / 234 with `leading-run.patch` |
+| `mixed`, five slots of seed 7 | 151 / 174 | 127 / 165 |
+| `replacing-osprey`, seed 7 | 200 / 290 | 190 / 246, with 30% more bytes |
 | `osprey` on small machines, seeds 1 to 3 | 465 / 754 | 348 / 595 |
 
 **Bytes between regions did not fall.** The best-placed region needs all five regions for its floor, which is four far copies where there were two or three.
@@ -54,7 +56,7 @@ An earlier form was run on more scenarios, with each bid shown as soon as three 
 | `osprey`, while regions die | 183 / 268 | 162 / 260 |
 | `late-winner` | 152 / 198 | 132 / 190 |
 
-`mixed` was not run. Replaceable bids were run only before regions shared their gaps, and launched 40% more.
+Replaceable bids launched 40% more until regions shared their gaps.
 
 On 40 running relays and one busy machine, `osprey` had these, in one run of two slots for each build. It had 190 / 265 before.
 
