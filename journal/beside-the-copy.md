@@ -25,6 +25,7 @@ So the only cures are to echo fewer such bids, and to finish the rest.
 | Finish as soon as any receipt is 30 ms late | It fed on itself. With 20 simulated relays short of CPU, bytes between regions rose from 114 MB to 124–144, and p99 from 234–260 ms to 259–345. A live region now has 60 ms past the date |
 | Finish through one of the first holders | It was believed to have the pieces, and lost a round trip asking for them. With two regions flapping, 36 of 2,880 answers took over 200 ms. Another voter is now asked |
 | Doubt a voter whose word trails its region's by 100 ms | A word that a bid holds back trails by more, so live voters were doubted, and 16 of 15,127 were refused. Only a word that is further behind than that explains is now doubted |
+| Finish while disks are slow | On a volume of 60 MB a second the extra copies left the proposer a bid that was 2.2 s old. A voter whose own syncs are slow now finishes nothing |
 | **The echo falls 150 ms after the date** | Chosen. Without it every later date was refused. The region's bids are then echoed only once stored, so slow disks cost one such gap and not one for each bid |
 
 A sweep found one more kind. Two of four voters refused to hold a pledge, and all four echoed it. A voter now backs only a pledge that it would hold.

@@ -22,7 +22,8 @@ const (
 )
 
 func (r *Replicator) finishStranded() {
-	if !r.node.Asked() || r.Peers.ShortOfCPU(r.Now) { // its copies may only be waiting for cores
+	// Its copies may only be waiting for cores or disks, and more would wait behind them.
+	if !r.node.Asked() || r.Peers.ShortOfCPU(r.Now) || r.Peers.Prompt(r.Now)&message.PromptDisk == 0 {
 		return
 	}
 	for stranded := range r.stamps.Stranded {
