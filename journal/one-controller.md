@@ -39,7 +39,7 @@ Turns need one period for all, which regions with their own feedback do not have
 |---|---|---|
 | `osprey-pool` | 160 / 190 | 136 / 172 |
 | `osprey-jumping` | 161 / 240 | 148 / 218 |
-| `osprey-strong-tokyo` | 236 / 320 | 204 / **361**, and 200 / 234 with `leading-run.patch` |
+| `osprey-strong-tokyo` | 236 / 320 | 200 / 234. It was 204 / 361 while a region that had led for three launches still yielded as a burst opened |
 | `mixed`, five slots of seed 7 | 151 / 174 | 127 / 165 |
 | `replacing-osprey`, seed 7 | 200 / 290 | 190 / 246, with 30% more bytes |
 | `osprey` on small machines, seeds 1 to 3 | 465 / 754 | 348 / 595 |

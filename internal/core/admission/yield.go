@@ -28,6 +28,8 @@ const (
 	// A burst opens with the first stream of offers in openingMemory. A rival that has kept up in that
 	// time is then expected to have one too, unless a bid here rises by one part in openingJump.
 	openingMemory, openingJump = time.Second, 32
+	// A region that has had leadingRun launches since then has the strongest builder.
+	leadingRun = 3
 	// A bid has jumped if it is further above a rival's than jumpFactor times the latest rise.
 	jumpFactor = 3
 	// A rival's gap may be slowPercent of this region's, which has launched less and so may know of less.
@@ -53,6 +55,8 @@ type race struct {
 	ceiling      *big.Int
 	// keptUpAt says when each rival last kept up, however slowly bids rose.
 	keptUpAt [roster.MaxRegions]time.Duration
+	// ownRun counts this region's launches since any did.
+	ownRun int
 	// streamedAt is when a relay last told of a stream of offers.
 	streamedAt time.Duration
 }
@@ -112,7 +116,7 @@ func (s *scheduler) climb(key auction.Key, rank *auction.Rank) {
 // betOnTheOpening does not wait for a rival's Valids. Every region would otherwise launch at its full rate until they came.
 func (s *scheduler) betOnTheOpening() {
 	r := &s.race
-	opens := s.Now > r.streamedAt+openingMemory && len(r.ladder) > 0
+	opens := s.Now > r.streamedAt+openingMemory && len(r.ladder) > 0 && r.ownRun < leadingRun
 	r.streamedAt = s.Now
 	for rival := range s.Roster.Regions() {
 		if opens && s.betterPlaced(rival) && s.Now < r.keptUpAt[rival]+openingMemory {
@@ -149,6 +153,7 @@ func (s *scheduler) onLaunch(entry roster.RelayID, m *message.Valid) {
 		return
 	}
 	s.floors[rival] += (m.Floor - s.floors[rival]) / time.Duration(1+(floorMemory-1)*oneIf(s.floors[rival] != 0))
+	s.race.ownRun += oneIf(rival == own)
 	if m.Bid.Key != s.race.key || !s.betterPlaced(rival) || s.outpaces(rival, m.Gap) || s.helps(m.Gap) {
 		return
 	}
@@ -158,7 +163,7 @@ func (s *scheduler) onLaunch(entry roster.RelayID, m *message.Valid) {
 	if !r.keptUp(matched, value) {
 		return
 	}
-	if r.keptUpAt[rival] = s.Now; r.busy(s.Now, bet) {
+	if r.keptUpAt[rival], r.ownRun = s.Now, 0; r.busy(s.Now, bet) {
 		if ceiling := r.reach(value, matched-(s.Now-matched)); s.Now >= s.betEnds() || ceiling.Cmp(r.ceiling) > 0 {
 			r.ceiling = ceiling
 		}

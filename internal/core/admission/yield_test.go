@@ -156,7 +156,7 @@ func TestRegionsThatLaunchReplaceableBidsShareTheNetwork(t *testing.T) {
 }
 
 func TestARegionYieldsFromTheOpeningOfABurstToARivalThatHasLatelyKeptUp(t *testing.T) {
-	grants := func(rivalsWei uint64, since time.Duration) (n int) {
+	grants := func(rivalsWei uint64, since time.Duration, launches int) (n int) {
 		r := newRelayOf(host.New(rostertest.Voters(1, 1, 1), 1, 12*time.Second, 1, start))
 		want := func(wei uint64) {
 			r.hear(2, &message.Want{Key: onSale, Rank: rank(wei, byte(wei)), Valid: true, Streaming: wei > 100_000})
@@ -168,13 +168,17 @@ func TestARegionYieldsFromTheOpeningOfABurstToARivalThatHasLatelyKeptUp(t *testi
 		want(100_000)
 		r.wait(300 * ms)
 		r.hear(0, &message.Valid{Bid: auction.Bid{Key: onSale, Rank: rank(rivalsWei, 1)}, Floor: 100 * ms})
+		for range launches {
+			r.hear(1, &message.Valid{Bid: auction.Bid{Key: onSale}, Floor: 120 * ms})
+		}
 		r.wait(since)
 		for wei := range uint64(100) {
 			want(100_100 + wei)
 		}
 		return n
 	}
-	assert.Equal(t, 1, grants(100_001, 200*ms), "only the bid before the burst")
-	assert.Greater(t, grants(99_000, 200*ms), 50, "its builders are weaker")
-	assert.Greater(t, grants(100_001, 2*time.Second), 50, "it may have none")
+	assert.Equal(t, 1, grants(100_001, 200*ms, 0), "only the bid before the burst")
+	assert.Greater(t, grants(99_000, 200*ms, 0), 50, "its builders are weaker")
+	assert.Greater(t, grants(100_001, 2*time.Second, 0), 50, "it may have none")
+	assert.Greater(t, grants(100_001, 200*ms, leadingRun), 50, "this region has led since")
 }
