@@ -62,6 +62,10 @@ func TestOneWinnerWhereExchangesSayLittleOfTheTime(t *testing.T) {
 				// P2 may forbid an old date's winner. A relay whose questions travel slowly must assume so sooner, and so must one whose own dates are 135 ms late.
 				if ahead < -150*ms || ahead < 0 && (name == "slow links out" || name == "slow links hide a fast clock") {
 					s.violations = slices.DeleteFunc(s.violations, func(v Violation) bool {
+						near := slices.ContainsFunc(s.list(far.others), func(r *relay) bool { return strings.HasPrefix(v.Detail, r.String()+" ") })
+						if near && ahead == -150*ms {
+							return false
+						}
 						return v.Property == Available && (strings.Contains(v.Detail, "no longer knows the winner") || strings.Contains(v.Detail, "has fallen due since"))
 					})
 				}

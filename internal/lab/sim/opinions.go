@@ -16,6 +16,14 @@ func (w *world) takesStake(offered *auction.Bid) bool {
 	return b != nil && b.staked
 }
 
+// simulationTime draws how long one run of a block takes.
+func (w *world) simulationTime() time.Duration {
+	if w.evenRuns {
+		return w.simulation
+	}
+	return w.between(w.simulation/2, w.simulation)
+}
+
 // opine has the region's simulator give its verdict on a block that takes stake.
 func (p *process) opine(b *bid) {
 	verdict := opinions.Failed
@@ -31,7 +39,7 @@ func (p *process) giveOpinion(job opinions.Simulate, by time.Duration) {
 	switch b := p.payload(job.Bid.Ref()); {
 	case b != nil:
 		w.count("simulated: a second opinion")
-		w.after(w.between(w.simulation/2, w.simulation), func() { p.run(func() { p.opine(b) }) })
+		w.after(w.simulationTime(), func() { p.run(func() { p.opine(b) }) })
 	case w.now < by:
 		w.after(3*ms, func() { p.run(func() { p.giveOpinion(job, by) }) })
 	default:

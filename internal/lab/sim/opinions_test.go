@@ -64,21 +64,27 @@ func TestNoBlockIsSignedForOnOneSimulatorsWord(t *testing.T) {
 	})
 }
 
+// Runs that are not even may differ by 50 ms.
 func TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting(t *testing.T) {
-	tellOfStake(t, func(s story, key auction.Key) {
-		for entry := range s.roster.Regions() {
-			b := s.stake(key, uint64(entry)+1, 0, s.follower(entry))
-			s.runFor(s.simulation) // the second run may be 50 ms the longer, and its news crosses two links
-			for _, r := range s.relays {
-				signed, waited := s.signedAt(r, key)
-				require.Same(t, b, signed)
-				if waited > 0 {
-					s.violate(Available, "a proposer at %v waited %v for a second opinion", r, waited)
+	for even, after := range map[bool]time.Duration{true: 50 * ms, false: 100 * ms} {
+		t.Run(after.String(), func(t *testing.T) {
+			tellOfStake(t, func(s story, key auction.Key) {
+				s.evenRuns = even
+				for entry := range s.roster.Regions() {
+					b := s.stake(key, uint64(entry)+1, 0, s.follower(entry))
+					s.runFor(after)
+					for _, r := range s.relays {
+						signed, waited := s.signedAt(r, key)
+						require.Same(t, b, signed)
+						if waited > 0 {
+							s.violate(Available, "a proposer at %v waited %v for a second opinion", r, waited)
+						}
+					}
+					require.Equal(t, 2, b.passedBy.Len())
 				}
-			}
-			require.Equal(t, 2, b.passedBy.Len())
-		}
-	})
+			})
+		})
+	}
 }
 
 func TestStakeIsSoldThoughTheSecondOpinionFails(t *testing.T) {

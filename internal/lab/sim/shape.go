@@ -49,6 +49,8 @@ type shape struct {
 	turmoil bool
 	// simulation is the longest that a block simulator takes, or zero if there is none.
 	simulation time.Duration
+	// evenRuns has every run take that long.
+	evenRuns bool
 	// gloasFrom, unless zero, is the first slot in which attestations are due sooner, and every relay may see the block.
 	gloasFrom auction.Slot
 	// extended has how much later than usual some slots' attestations are due.

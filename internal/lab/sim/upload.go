@@ -166,7 +166,7 @@ func (u *upload) check() {
 		for _, piece := range b.pieces() {
 			u.prove(piece, nil)
 		}
-		simulation := w.between(w.simulation/2, w.simulation)
+		simulation := w.simulationTime()
 		if b.flaw == hangs {
 			simulation = uploadLimit
 		}
