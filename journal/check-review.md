@@ -922,7 +922,7 @@ J1's test is a plain one. Its block now takes stake, is asked for as a proposer 
 
 Its test is a plain one. It shares the body of `TestNoNetworkIsFoundedAgainOverAFollowerThatVotedLast`, so it also demands the 503, and the voter's exit once the follower is back. This awaits a second reader.
 
-## Agreeing beside the copy (awaiting a second reader)
+## Agreeing beside the copy
 
 - **Deleted with their rules:** the tests of stamps, attempts and `Overdue` in `core/visibility`, `core/register` and `core/replication`, and `TestACoordinatorThatMostRegionsCannotHearIssuesNoReceipt`. Tests of dates and echoes took their places. `TestAFarVoterSpeaksNoFurtherAheadThanBidsGiveNotice` became two tests, of the lead and of the date. The simulator's picky weather hits `Said` where it hit `Overdue`.
 - `TestWordsAreNotPushedInTheBurstAfterOneThatFilledTheCores` starts the pushes with a request, since a bid no longer does. Two mutants of replication follow their lines.
@@ -933,6 +933,18 @@ Its test is a plain one. It shares the body of `TestNoNetworkIsFoundedAgainOverA
 - **Weaker in one of 45 cases:** `TestOneWinnerWhereExchangesSayLittleOfTheTime` now lets a relay whose clock is 135 ms fast refuse a date that is 150 ms old, as it already did for slow links out. That is 285 ms old by its clock, and the conditions allow it. At feff4c86, before this design, the case failed on 9 of 12 seeds. It still demands one winner.
 - `TestStreamsFollowABuilderThatReplacesFasterThanItIsSimulated` demanded five new values in 2 s, but the drawn simulator does not always pass so many in order. It failed on 1 of 40 seeds at feff4c86, and now on its first. It now demands all but one of the bids that passed and led for 30 ms, of which there must be three. That is about 17 values with the faster simulator, and may be fewer than five with the slower. The new check also fails on 1 of 40 seeds (27), where two are cut as they land.
 - `TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting` asked 50 ms after the acknowledgement, though the two runs are drawn up to 50 ms apart. At feff4c86 it failed on 24 of 40 seeds. It now asks 100 ms after, and passes all 40. Its mutant is still caught.
+
+**Second reading,** by a model that wrote none of it. Three changes were weaker. The rest are as strict.
+
+| Change | Verdict |
+|---|---|
+| Deleted tests, the two mutants, the pushes | As strict. The rules that they tested are gone, and both mutants are still caught. |
+| `enterAtOnce`, and the two tests in slots of 12 s | As strict: the same demands, and 20 seeds pass. |
+| `deleteLeavers` | As strict. It deletes no disk while a bid on it lacks a quorum. |
+| The checkpoint's layout | As strict. v0.6.1 filled `Progress` only in replies. |
+| The second opinion | **Weaker, and restored.** With runs of one length it again asks after 50 ms. The case of 100 ms stays beside it. Both pass 20 seeds. |
+| The stream of a fast replacer | **Weaker with the slower simulator, and restored.** `TestStreamsSendOverFiveValuesWhileRunsAreEven` demands the old count, with each run at the mean of the drawn ones, and passes 20 seeds. With each at the longest, 500 ms, one seed sent only five. |
+| A date 150 ms old | **Weaker, and only narrowed.** The excuse covered every relay. For that age it now covers only the misled region's, in the older case too. Those relays may still refuse, as P5's conditions allow. |
 
 ## `demandValues`, block by block
 

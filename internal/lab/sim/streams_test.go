@@ -43,20 +43,40 @@ func tellOfAPledger(t *testing.T, script func(story, auction.Key)) {
 	})
 }
 
+// streamReplacements has a builder replace its bid by a step every 100 ms, and returns what each relay streams in 2 s.
+func (s story) streamReplacements(key auction.Key, simulation time.Duration, step int) map[*relay][]uint64 {
+	s.lodge(secured, 2000)
+	s.settleOn(key, s.store(key, 1000, secured, s.follower(usEast)))
+	s.simulation = simulation
+	for i := range 20 {
+		s.after(time.Duration(i)*100*ms, func() {
+			s.offer(s.sequence(s.newBid(key, uint64(1000+step*(i+1)), secured)), s.follower(usEast))
+		})
+	}
+	return s.stream(key, 2*time.Second)
+}
+
+// Each run takes the mean of those that the next test draws.
+func TestStreamsSendOverFiveValuesWhileRunsAreEven(t *testing.T) {
+	for _, simulation := range []time.Duration{150 * ms, 375 * ms} {
+		t.Run(simulation.String(), func(t *testing.T) {
+			tellOfAPledger(t, func(s story, key auction.Key) {
+				s.evenRuns = true
+				sent := s.streamReplacements(key, simulation, 1)
+				for _, r := range s.relays {
+					require.Greater(t, len(sent[r]), 5, "%v sent %v", r, sent[r])
+				}
+			})
+		})
+	}
+}
+
 func TestStreamsFollowABuilderThatReplacesFasterThanItIsSimulated(t *testing.T) {
 	for _, simulation := range []time.Duration{200 * ms, 500 * ms} {
 		for _, step := range []int{1, -1} {
 			t.Run(fmt.Sprint(simulation, step), func(t *testing.T) {
 				tellOfAPledger(t, func(s story, key auction.Key) {
-					s.lodge(secured, 2000)
-					s.settleOn(key, s.store(key, 1000, secured, s.follower(usEast)))
-					s.simulation = simulation
-					for i := range 20 {
-						s.after(time.Duration(i)*100*ms, func() {
-							s.offer(s.sequence(s.newBid(key, uint64(1000+step*(i+1)), secured)), s.follower(usEast))
-						})
-					}
-					sent := s.stream(key, 2*time.Second)
+					sent := s.streamReplacements(key, simulation, step)
 					if step < 0 {
 						return // a lowered bid is cut at once, and so may be gone before it has passed
 					}
