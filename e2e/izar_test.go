@@ -41,12 +41,17 @@ func TestAFullIzarBlockThatOneRelayIsSentGetsItsEnvelope(t *testing.T) {
 	submit(200*gwei, payload.NewPiece([]byte{7, 0xc0})).requireRefusal(t, auction.BadPayload)
 	submit(100*gwei, ethtest.FrameTransaction(1, 6772, eth.Address{1})).require(t, http.StatusOK)
 
-	sleepUntil(n.Plan.Slot(a.Slot).Start)
+	// A full block is slow to make, and late after 833 ms, so it is ready before its slot.
+	votes, start := ethtest.PQAttestations(a.Slot, izar.MaxBlockSignatures), n.Plan.Slot(a.Slot).Start
 	bid, heard := n.Plan.BestGossiped(a)
+	for ; !heard && time.Now().Before(start); bid, heard = n.Plan.BestGossiped(a) {
+		time.Sleep(5 * time.Millisecond)
+	}
 	require.True(t, heard)
 	require.EqualValues(t, 100, bid.Message.Value)
-	block := bid.SignBlock(n.eth, a, ethtest.PQAttestations(a.Slot, izar.MaxBlockSignatures)...)
-	n.insist(t, tokyo, beaconBlocks, sszType, block.SSZ()).require(t, http.StatusAccepted)
+	block := bid.SignBlock(n.eth, a, votes...).SSZ()
+	sleepUntil(start)
+	n.insist(t, tokyo, beaconBlocks, sszType, block).require(t, http.StatusAccepted)
 	require.Eventually(t, func() bool { accepted, _ := n.envelopes(bid); return accepted > 0 }, longPatience, 10*time.Millisecond)
 
 	n.awaitStatus(t, usEast, func(s status.Status) bool {

@@ -43,5 +43,5 @@ func (r *Relay) prepareLeaves(ctx context.Context) {
 
 // signsEnvelopes is what a quorum must say before any relay signs a bid, so that the bid's envelope outlives that relay.
 func (r *Relay) signsEnvelopes() bool {
-	return r.hasBuilderKey() && (!r.leases.AreNeeded() || r.onChain.PQ.HasLeaf())
+	return r.hasBuilderKey() && (!r.leases.AreNeeded() || r.onChain.HasLeaf())
 }

@@ -217,6 +217,11 @@ var convictions = []struct {
 	{"envelope for an invalid block", "withheld", both(seenOnChain, func(h *history.History) { h.Signings[0].Invalid = "state root" })},
 	{"envelope for an equivocated block", "withheld", both(seenOnChain, add(history.Signing{At: ht.At(-900), OnChain: ht.At(-800), Block: ht.Block(20)}))},
 	{"envelope for an equivocated block with four fifths of the votes", "withheld", both(seenOnChain, equivocatedWith(80))},
+	{"envelope for an equivocated block at a second node that lacks the votes", "withheld", both(seenOnChain, both(equivocatedWith(100), func(h *history.History) {
+		second := *h.Publications[0]
+		second.At, second.Votes = second.At.Add(time.Millisecond), 60
+		h.Add(second)
+	}))},
 	{"envelope for a late block with every vote", "withheld", both(equivocatedWith(100), both(seenOnChain, func(h *history.History) { h.Signings[0].At = ht.At(3900) }))},
 	{"other payload returned", "exact_payload", func(h *history.History) { h.Deliveries[0].Returned[5]++ }},
 	{"other contents published", "exact_payload", func(h *history.History) { h.Publications[0].Content[5]++ }},

@@ -57,13 +57,17 @@ func flawOf(x *evidence.Index, signing *history.Signing) string {
 	wasKnown := func(other *history.Signing) bool {
 		return other.Root != signing.Root && other.OnChain != 0 && (published == nil || other.OnChain.Add(evidence.Grace) < published.At)
 	}
+	// The votes that one node has heard excuse no other.
+	lackedVotes := func(p *history.Publication) bool {
+		return p.Rejected == "" && evidence.SameBlock(p.Block, signing.Block) && p.Votes <= unbeatable
+	}
 	switch {
 	case signing.Invalid != "" || signing.Forged:
 		return "invalid"
 	case late:
 		return "late"
-	case slices.ContainsFunc(release.Signings, wasKnown) && (published == nil || published.Votes <= unbeatable):
-		return "equivocated, and that its node had not heard over 80% of a committee vote for"
+	case slices.ContainsFunc(release.Signings, wasKnown) && (published == nil || slices.ContainsFunc(release.Publications, lackedVotes)):
+		return "equivocated, and that a node had not heard over 80% of a committee vote for"
 	}
 	return ""
 }

@@ -89,14 +89,23 @@ func (id *Identity) checkKeys(slot auction.Slot) error {
 	return nil
 }
 
+// isUnlisted spares Izar's first epoch, in which nothing is bid, and so leaves time to look.
+func (id *Identity) isUnlisted(slot auction.Slot) bool {
+	return id.Network.InIzar(slot) && id.Network.HasPreferences(slot) && !id.pqListed.Load()
+}
+
+// HasLeaf reports whether the relay has a leaf for the nearest slot's envelope, of a key that the chain would accept.
+func (id *Identity) HasLeaf() bool {
+	return id.PQ.HasLeaf() && !id.isUnlisted(id.PQ.leases.nearestSlot())
+}
+
 // Builder returns the builder to bid as in a slot.
 func (id *Identity) Builder(slot auction.Slot) (eth.OnChainBuilder, error) {
 	policy, builder := id.policy(slot), id.Keys()
 	if err := id.checkKeys(slot); err != nil {
 		return builder, err
 	}
-	// Nothing is bid in Izar's first epoch, which leaves time to look.
-	if id.Network.InIzar(slot) && id.Network.HasPreferences(slot) && !id.pqListed.Load() {
+	if id.isUnlisted(slot) {
 		return builder, errUnlisted
 	}
 	switch entry := id.entry(policy.OnChainBuilder); {

@@ -196,3 +196,19 @@ func TestIzarNeedsAKeyThatTheChainHasAndThatHasLeaves(t *testing.T) {
 		require.ErrorContains(t, err, "no leaves for slot 16")
 	})
 }
+
+func TestALeafOfAKeyThatTheChainLacksBacksNoBid(t *testing.T) {
+	withCoop(t, func(c *coop) {
+		for status, backs := range map[string]bool{beacon.Unknown: false, beacon.Active: true} {
+			id := identity(eth.Izar, new(uint64(3)))
+			id.PQ = c.signers[0]
+			go id.Watch(c.t.Context(), func(context.Context, auction.PublicKey) (beacon.Builder, error) {
+				return beacon.Builder{Status: status}, nil
+			}, slog.New(slog.DiscardHandler))
+			c.until(3)
+			synctest.Wait()
+			require.True(t, id.PQ.HasLeaf())
+			require.Equal(t, backs, id.HasLeaf(), status)
+		}
+	})
+}
