@@ -895,14 +895,16 @@ These await a second reader.
 - The two mutants of the 30 s wait gave way to two of the new rule. Two others follow their moved lines. J2's test has lost its clock, with the rule's.
 - `TestNewRelaysDeliverAHeaderThatOldOnesServed` starts the command before the header is served, since the command now watches a roll call first. It checks that the header still comes before the stop.
 
-## Skipped pieces arrive (awaiting a second reader)
+## Skipped pieces arrive
 
 `TestPiecesAreHandedOverAsTheyArrive` demanded that a stream's skipped pieces are not handed over. A delta is now expanded while it arrives, which needs their names. The test demands each name, in order and with no data.
+A second reader found it as strict: no skipped byte is handed over, and nothing else arrives.
 
-## Leases (awaiting a second reader)
+## Leases
 
 `TestTheSummaryClaimsOnlyThePromisesThatWereTested` lists P10 among the untested. `TestACoopMakesRegistersAndChecksItsPostQuantumKey` sets `chain.no_pq_key`, since the devnet now registers a key of its own. The alerts' test has two more alerts.
 The signer's tests follow the 512 leaves a slot, and the one of a crash of every voter now expects one envelope.
+A second reader found the signer's tests as strict: a second message is still refused, and the relay that must lease has its reserve cleared first. The key's test keeps its case of a chain with no key.
 
 ## A mutant that follows its line
 
@@ -917,6 +919,7 @@ In `mutants_feed_test.go`, the mutant of `gossip/chain.go` that ignores a parent
 J1's test is a plain one. Its block now takes stake, is asked for as a proposer would, and fools one region's simulator from the start. It drops the `available` violations of its refusals, since P2 leaves no other answer. This awaits a second reader.
 
 `TestPiecesTravelWhileTheRestIsUploaded` demanded all twelve copies in three hops. It now demands nine in three, and the entry region's other three in two more, since those [wait for the manifest](one-launch.md) or 15 ms.
+A second reader found that it counts the same bytes and also pins their order. It allows the three neighbours two hops more, which is the design's stated cost, and no promise rests on that.
 
 ## Empty voters at a founding (X8)
 
@@ -957,11 +960,18 @@ It is now built in, unchanged. `TestNewRelaysDeliverAHeaderThatOldOnesServed` al
 
 ## An equivocated block that has the votes
 
-This awaits a second reader. The checker's rule `withheld` called any envelope a breach if it was taken 400 ms after the proposer's second block was on the chain. P6 allows that envelope once the node has heard over 80% of a committee vote for its block,
+The checker's rule `withheld` called any envelope a breach if it was taken 400 ms after the proposer's second block was on the chain. P6 allows that envelope once the node has heard over 80% of a committee vote for its block,
 since the stake pays either way. A proposer that took gossiped bids and signed twice so failed the rule in all 5 slots of a Heze run and all 4 sold in an Izar run, with envelopes at 650 to 830 ms.
 
 The scripted node now records the votes that it had heard when each envelope came, by stake. The rule fails unless those were over 80%. A history without that figure is judged as before, and so are late and invalid blocks.
 Three cases were added, and none changed.
+
+A second reader found the 80% in P6 of v0.6.1's `docs/gloas.md`, so it is no new excuse. But that promise is made of each node, and the rule looked only at the first to take the envelope.
+It now fails if any node took it with 80% or less, and a fourth case shows that. This tightening awaits a second reader.
+
+## A full Izar block is made sooner
+
+`TestAFullIzarBlockThatOneRelayIsSentGetsItsEnvelope` signs its block [before the slot](testing-izar.md), and sends it no sooner than the slot's start. Its demands are unchanged. This awaits a second reader.
 
 ## Digests in one string
 
