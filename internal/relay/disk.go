@@ -73,9 +73,12 @@ func (r *Relay) lookUp(lookup delivery.Lookup) {
 }
 
 func (r *Relay) diskDamaged() {
-	losses := r.store.Losses().Times
-	r.driver.step(node.Damaged{})
-	r.lossesTold.Store(losses)
+	losses, damaged := r.store.Losses(), node.Damaged{}
+	if losses.Times > 0 && !losses.Unbounded {
+		damaged.Before = losses.Last + 1 // which is zero for damage to any slot
+	}
+	r.driver.step(damaged)
+	r.lossesTold.Store(losses.Times)
 }
 
 // saveKeptFrom lets later runs vouch for what this one can.

@@ -155,4 +155,7 @@ The simulator removes the file whenever a disk is put back. A real snapshot keep
 **A wipe between the delivery and the import (fixed).** In seed 219 of another branch, two of three voters vouched to the delivering relay. Its node imported the block a second later, and the recording began a new search, when one of them had been wiped.
 The recording now takes over what the delivery's search was told (`TestWhatVotersSaidAtDeliveryStandsThoughTheyAreWipedBeforeTheImport`).
 
+**A corrupt bid of an earlier slot (fixed).** In seed 1543, and seed 35 at dcd3dfd7, voters dropped a bid of the slot before while an auction was open, and then vouched for neither slot.
+The store knows which slots a find has hit, so `Damaged` now says so. Damage to the index, or to a folder that was in doubt, still counts for every slot.
+
 `demandValues` was not changed, and by reading it can still ask too much. It dates a wipe when it happens, and a relay knows only that it came before its next start. If that start is after the opening, and a second disk goes before the block is signed, the runs above are again the same. No seed has shown that.

@@ -112,7 +112,7 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	case Writable:
 		n.writable = bool(e)
 	case Damaged:
-		n.recovery.Damaged()
+		n.recovery.Damaged(e.Before)
 	default:
 		panic(fmt.Sprintf("node: %T is not an event", event))
 	}
@@ -299,4 +299,7 @@ type Saved Durable
 type Writable bool
 
 // Damaged reports that the disk has lost bids during this run.
-type Damaged struct{}
+type Damaged struct {
+	// Before, if set, is a slot from which on none was lost.
+	Before auction.Slot
+}

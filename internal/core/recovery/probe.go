@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -183,8 +184,10 @@ func (r *Recovery) waiveAt(at time.Duration, gone []roster.RelayID) {
 	}
 }
 
-// Damaged reports that the disk has lost bids during this run.
-func (r *Recovery) Damaged() { r.probe.soundFrom = r.newest() + 1 }
+// Damaged reports that the disk has lost bids during this run, all before some slot, or of any slot if that is zero.
+func (r *Recovery) Damaged(before auction.Slot) {
+	r.probe.soundFrom = max(r.probe.soundFrom, min(cmp.Or(before, NoFloor), r.newest()+1))
+}
 
 // KeptAll reports whether this voter still has every copy that it took in a slot. Denials
 // are final, and refusing costs nothing, so here a silent voter is never done without.

@@ -214,7 +214,7 @@ func (w *world) corrupt(r *relay, _ time.Duration) {
 	w.logf("FAULT corrupt copy of %v at %v", b, r)
 	r.disk.drop(b)
 	r.disk.damaged.flash(w.now)
-	r.process.step(node.Damaged{})
+	r.process.step(node.Damaged{Before: b.Key.Slot + 1})
 	if repairer := r.process.repairer; repairer != nil {
 		repairer.step(func(time.Duration) { repairer.machine.Damaged(repair.Span{First: b.Key.Slot, Last: b.Key.Slot}) })
 	}

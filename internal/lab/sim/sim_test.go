@@ -79,3 +79,9 @@ func TestARestartDuringARefillCostsNoValue(t *testing.T) {
 	t.Parallel()
 	Sweep(t.Context(), 1261, 1262, 1, 1, func(result Result) { assert.Empty(t, result.Violations) })
 }
+
+// A voter drops a corrupt bid of the slot before, and another is wiped after the sale.
+func TestACorruptBidCostsNoValueInALaterSlot(t *testing.T) {
+	t.Parallel()
+	Sweep(t.Context(), 1543, 1544, 1, 1, func(result Result) { assert.Empty(t, result.Violations) })
+}

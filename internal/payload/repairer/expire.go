@@ -46,6 +46,7 @@ func (r *Repairer) Expire(before auction.Slot) error {
 	r.recording.Lock()
 	defer r.recording.Unlock()
 	r.step(func(m *repair.Machine, _ time.Duration) { m.Damaged(repair.Span{First: audited, Last: before - 1}) })
+	disk.Doubt() // so that Damaged does not go by the slots of earlier finds
 	if r.config.Damaged != nil {
 		r.config.Damaged()
 	}
