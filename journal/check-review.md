@@ -986,3 +986,19 @@ These await a second reader.
 - In `scheduler_test.go`, four tests that read the window's bytes now read the time of the next grant, and a loan goes to one relay. `TestASchedulerThatIsNoLongerUsedStopsLending` swings by a bet, and not by late timers.
 - `TestBidsGoToASpareRegionIfThereIsRoom` has two levels of room where it had three. `TestALargeBidIsNotSentAgainWhileQueuesExplainItsDelay` gives the bid its own region's receipt before it demands a quick retry: with none, a retry of 3 MB now waits 2 s.
 - The mutant "an upload that does not end is passed over" edits the new line.
+
+## Second reading: stairs, J1, J2, X8, D20, `leaveTimeToClaim` and `demandValues`
+
+| Change | Verdict |
+|---|---|
+| E27's test and mutants | Stricter. It no longer drops `Stands` violations. `Stairs` is left out of the stored bid as `Sequence` is |
+| `policy-files-match` | Stricter |
+| `policy-adopted` | **Weaker, with the rule.** It no longer demands an adoption beside a dead relay whose file was never seen. That is J2's stated cost, and cannot be restored while the stricter check holds |
+| The change-over's test | As strict. It checks that the old relays served the header |
+| J1's test | Stricter. The old one dropped every violation, and this one only `available`, up to the better bid. That hides a real cost, which [its page](bugs/j1-one-simulator.md) measures |
+| X8's test | Stricter. The old one only looked for a 200 |
+| D20's `doubted` in `expectEnvelope` | As strict. Only a new kind of block is excused, until it has the votes, and `checkRelease` forbids its release before that |
+| `demandAuction` and `leaveTimeToClaim` | The same deliveries are demanded, since the condition comes before the extension. Those near the deadline get up to 360 ms, which is under a 12 s slot's 500 ms. It is over a 6 s slot's 250 ms, so it would be weaker for slots that short |
+| `demandValues` | Stricter. It found three bugs, and was not changed. [T11's page](bugs/t11-recorded-value.md) has one case in which it may ask too much |
+
+The simulator's disk now has the store's `kept-from` record, and its corrupt copies name their slot. No check or existing test changed for that.

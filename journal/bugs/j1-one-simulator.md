@@ -35,3 +35,19 @@ The first run with the rule is much worse at p99, and we do not know whether the
 With every Gloas bid made to take stake, 500 random seeds signed 12,926 such headers, and none broke `stake-seconded` or `available`. That change to the seeds was not kept.
 
 **Tests.** `TestNoBlockIsSignedForOnOneSimulatorsWord` and three more stories, with six mutants. `TestASimulatorThatOverlooksAFlawCostsNoStake` shows it on running relays.
+
+**On running relays, by a tester (a model).** Five relays, five staked Gloas slots, simulators of 50 ms behind a proxy, on three busy cores. One run each, beside the build from before this change and others of the same day.
+
+| Simulators | Unsold before | Unsold now | Also |
+|---|---|---|---|
+| Healthy | 0 | 0 | Bid to everywhere at the median: 195 ms before, 234 now. Two more pairs agree. The cause was not traced |
+| All 300 ms slower | 0 | 0 | |
+| One hangs, and one is dead | 0 | 0 | Both refuse those regions' bids. Now P5 fails too |
+| One hangs, and another's region is killed | 0 | 0 | 7 of 137 headers were refused or slow |
+| All but one 300 ms slower | 0 | 0 | 6 refusals, which fail P5 |
+| All but one 700 ms slower (two seeds) | 0, 0 | 4, 4 | P5 fails |
+| All but one dead | 0 | 5 | By design |
+| One passes anything, and a builder sends invalid blocks | 3 | 4 | Before, one was signed. Now none is in a header or in gossip, though `top_bid` shows them |
+
+**Open.** A bid is acknowledged on one opinion, so a late second one leaves no header to serve. Holding a staked bid as a pledge until it has both would let a lower one be sold. That is not built.
+J2, D20, X8 and X11 got only their own tests on running relays, and the `change-over` scenario, which sold 8 of 8 slots. E27 has still not been shown on running relays.
