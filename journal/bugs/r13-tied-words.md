@@ -60,3 +60,23 @@ With the first round left as it is, the same second round refused 2 and 13 in th
 
 Since relays [agree beside the copy](../beside-the-copy.md), words lead by up to 90 ms where they led by 30. With two regions of five cut off, 57 of 7,500 requests are refused where 21 were.
 In the eight seeds that were read, the low voter had mostly spoken for the date before it knew of the bid, or before both lost regions had been silent for long enough.
+
+## With pledges on starved machines
+
+A tester (a model) froze one region of five in each of 15 bursts, on running relays at 8188f308. Four to six small networks shared four cores, so their links ran up to 50 ms late.
+Each cell has the headers that the four healthy regions refused, of about 2,100. Pairs ran side by side. No date had two winners.
+
+| Bids | Now | v0.6.1 |
+|---|---|---|
+| **Pledged and replaceable** | **140, 180, 133** | 4, 4, 7 |
+| Pledged | **148** | Not run |
+| Replaceable; firm | 5; 10 | Not run |
+| Pledged and replaceable, with no fault | 2 | Not run |
+| With two networks on those cores: pledged and replaceable; pledged | 4; 0 | 0; not run |
+
+All four relays refuse the same dates, for about 100 ms, after waiting 300. Two of the 60 starved slots with pledges went unsold, and none of v0.6.1's 45. v0.6.1 broke P5's 200 ms too, mostly by answering late.
+The cause was not traced. It looks like a tie, and voters back a pledge only if they would hold it, on which they can differ.
+
+To repeat it, run four of these at once on four cores:
+
+    tollgate devnet --scenario experiments/scenarios/frozen-pledges.toml --seed 3

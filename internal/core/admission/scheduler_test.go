@@ -111,7 +111,10 @@ func TestBeatenAndSilentWantsAreDropped(t *testing.T) {
 	r.bar = rank(6, 6)
 	r.want(2, 5)
 	r.wait(longestGap)
+	r.want(2, 5) // so that it is not silent too
 	assert.Empty(t, r.granted())
+	r.want(2, 7)
+	assert.Equal(t, []roster.RelayID{2}, r.granted())
 }
 
 func TestALargeUploadWidensTheGapAsItsBytesLeave(t *testing.T) {
@@ -203,26 +206,31 @@ func TestALaunchIsAwaitedUntilItsOwnReceiptsComeOrABetterBidIsStored(t *testing.
 
 func TestAGrantIsLentOnlyWhileTheRegionIsCalm(t *testing.T) {
 	r := newRelay()
-	lent := func() (open bool) {
+	lent := func() (to []roster.RelayID) {
 		for _, send := range r.sent {
 			if loan, ok := send.Message.(*message.Loan); ok {
-				open = loan.Open
+				if to = slices.DeleteFunc(to, func(id roster.RelayID) bool { return id == send.To[0] }); loan.Open {
+					to = append(to, send.To[0])
+				}
 			}
 		}
-		return open
+		return to
 	}
 	r.want(1, 1)
 	r.ship(1, 1, 1000)
 	r.wait(untimed(1000))
-	assert.True(t, lent())
+	assert.Equal(t, []roster.RelayID{1}, lent())
 	r.want(2, 2)
-	assert.False(t, lent())
+	assert.Empty(t, lent())
 	r.wait(stall / 2)
 	r.ship(2, 2, largeBid)
-	assert.False(t, lent())
+	assert.Empty(t, lent())
 	r.store(2)
 	r.wait(untimed(largeBid))
-	assert.True(t, lent())
+	assert.Equal(t, []roster.RelayID{2}, lent())
+	r.ship(1, 3, 1000)
+	r.wait(untimed(1000))
+	assert.Equal(t, []roster.RelayID{1}, lent(), "only the relay that sent the latest bid")
 }
 
 func TestALoanLetsOneBidLeaveWithNoWordFromTheScheduler(t *testing.T) {
@@ -258,7 +266,7 @@ func TestAWithheldUploadStopsWeighing(t *testing.T) {
 }
 
 func TestAnUploadThatDoesNotEndHoldsTheRegionOnlyBriefly(t *testing.T) {
-	for name, c := range map[string]struct{ first, then int }{"it breaks off": {20_000_000, 0}, "it trickles": {0, 256 << 10}} {
+	for name, c := range map[string]struct{ first, then int }{"it breaks off": {8_400_000, 0}, "a larger one does": {20_000_000, 0}, "it trickles": {0, 256 << 10}} {
 		t.Run(name, func(t *testing.T) {
 			r := newRelay()
 			r.hear(1, &message.Sent{Key: onSale, Rank: rank(900, 1), Bytes: c.first})
