@@ -188,7 +188,7 @@ var stories = map[string]string{
 	"a stuck disk stops only the slots that it lacks":          "TestASlotIsSoldWhileEveryDiskIsStuckOnTheNext",
 	"only a quorum moves the window":                           "TestTwoVotersThatRunAheadMoveNobodysWindow",
 	"a voter that resumes merges its checkpoint":               "TestAClaimOutlastsACrashOfEveryRelay",
-	"a quorum settles no tie for the higher bid":               "TestNoDateIsRefusedWhenThatLeavesABareQuorum",
+	"a quorum settles no tie for the higher bid":               "TestWordsThatAreMissingDoNotCountForTheHigherBid",
 
 	"a refusal waits for a quorum's ceiling":           "TestARefusalWaitsForItsCeiling",
 	"a ceiling spares a bid between two stairs":        "TestManyRefusedRaisesEndNoBidThatAnotherRelayIsSimulating",
@@ -200,7 +200,18 @@ var stories = map[string]string{
 	"a reply has the ceilings that its asker lacks":    "TestARefusedLoweringOutlastsItsRelayAndReachesOneThatMissedIt",
 	"only a root that is seen gone frees lower bids":   "TestNoLowerBidIsServedThanOneOnARootThatIsOnlySupposedGone",
 
-	"a vote expires": "TestForgottenVotesAcknowledgeNothing",
+	"a payload waits for its sale to be on disk":          "TestABlockIsRecordedThoughSlowDisksLosePowerAsItIsPublished",
+	"only a broadcast is proof":                           "TestNoPayloadIsGivenForABlockThatNodesOnlyTook",
+	"a late block needs votes":                            "TestAGloasBlockThatCannotReachTheAttestersGetsNoEnvelopeBeforeTheyVote",
+	"a voter goes on until its own node has the envelope": "TestVotersRevealAnEnvelopeThatAPeerlessNodeSwallowed",
+	"a vote expires":                                      "TestForgottenVotesAcknowledgeNothing",
+	"recovery waits out old votes":                        "TestVotersThatForgotTheirVotesWaitUntilThoseExpire",
+
+	"a quorum's winner is served only while that keeps P2": "TestADatesWinnerIsNotServedOnceABetterBidIsDue",
+	"a date outranks a deadline only if freshness allows":  "TestADatesWinnerIsNotServedOnceABetterBidIsDue",
+	"a step inherits the deadlines of those it replaces":   "TestABidThatTakesAnothersStepIsDueWhenThatWas",
+	"no change is agreed long before its first slot":       "TestAMistakenFirstSlotBindsNobody",
+	"a voter that is no witness hears every voter":         "TestOneDistantVoterRemindsAQuorumOfASlot",
 }
 
 // needsTurmoil has the rules that matter only when several things go wrong with the feeds at once.

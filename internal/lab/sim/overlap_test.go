@@ -30,6 +30,15 @@ func TestADistantFirstSlotIsNotOvertakenAndCanBeCorrected(t *testing.T) {
 	assert.Equal(t, corrected.NotBefore, w.latestRoster().From)
 }
 
+func TestAMistakenFirstSlotBindsNobody(t *testing.T) {
+	w := movingCoop(t, 1, 3, 1, 1)
+	first, mistaken := w.latestRoster().File, w.successor(0, 2, 5)
+	mistaken.NotBefore = distantSlot
+	w.installEverywhere(mistaken)
+	w.holdSlots(4)
+	w.demandChange(w.writeRoster(w.votersOnly(0, 2, 5), first))
+}
+
 func TestASecondChangeWaitsUntilTheFirstIsRepaired(t *testing.T) {
 	w := movingCoop(t, 1, 3, 1, 1)
 	second := w.successor(0, 2, 5)

@@ -144,3 +144,17 @@ func TestAValueThatFailedSimulationIsNotRecorded(t *testing.T) {
 		require.True(t, slices.Equal([]*bid{paid}, slices.Compact(s.ledger.recorded)), "recorded %v", s.ledger.recorded)
 	})
 }
+
+// The other voters hear that the envelope is published before their own nodes have the block.
+func TestVotersRevealAnEnvelopeThatAPeerlessNodeSwallowed(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		s.gloasFrom = 1
+		signed := s.blockToSend()
+		signed.peerless = s.voters(usEast)[0]
+		s.gossip(signed, 600*ms)
+		s.ledger.public[1].heldAt[signed.peerless.ID] = s.now
+		s.runFor(2 * deliveryLimit)
+		require.True(t, signed.swallowed)
+		require.True(t, signed.broadcast)
+	})
+}

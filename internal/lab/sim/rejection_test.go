@@ -83,15 +83,34 @@ func TestLaggingMinorityOfEachRegionCannotRejectABlock(t *testing.T) {
 
 // Other nodes refuse a block while they import it, and its publisher's node may be slow to answer.
 func TestABlockThatIsOnItsWayIsNotCalledRejected(t *testing.T) {
-	tellInSlotsOf(t, 6*time.Second, func(s story) {
+	// Over short links a quorum refuses it twice before its publisher has an answer.
+	for linkPercent, headStart := range map[int]time.Duration{100: 40 * ms, 20: 100 * ms} {
+		sh := storyShape()
+		sh.slotDuration, sh.linkPercent = 6*time.Second, linkPercent
+		tellOn(t, sh, func(s story) {
+			signed := s.blockToSend()
+			// That is too slow for the promised second, which is not the subject here.
+			signed.importTime, signed.unserved = 1600*ms, true
+			s.deliver(signed, s.follower(tokyo), false)
+			s.runFor(headStart)
+			second := s.deliver(signed, s.voters(usEast)[0], false)
+			s.runFor(time.Second)
+			s.awaitDelivery(second)
+		})
+	}
+}
+
+// Lagging nodes may take a block and say nothing of it, though it is invalid.
+func TestNoPayloadIsGivenForABlockThatNodesOnlyTook(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
 		signed := s.blockToSend()
-		// That is too slow for the promised second, which is not the subject here.
-		signed.importTime, signed.unserved = 1600*ms, true
-		s.deliver(signed, s.follower(tokyo), false)
-		s.runFor(40 * ms)
-		second := s.deliver(signed, s.voters(usEast)[0], false)
-		s.runFor(time.Second)
-		s.awaitDelivery(second)
+		signed.invalid = true
+		s.rejectAt(everyone)
+		for _, r := range s.relays {
+			r.feed.rejects = 0.99
+			s.deliver(signed, r, true)
+		}
+		s.runFor(2 * deliveryLimit)
 	})
 }
 

@@ -11,7 +11,13 @@ import (
 
 // Two regions vote for a bid and then forget it. A third votes much later, and falls silent.
 // Were the old votes counted, the bid would be acknowledged while four regions served without it.
-func TestForgottenVotesAcknowledgeNothing(t *testing.T) {
+func TestForgottenVotesAcknowledgeNothing(t *testing.T) { forgetVotes(t, 1500*ms, false) }
+
+// Here the old votes still count, so the voters that have forgotten them must not be back yet.
+func TestVotersThatForgotTheirVotesWaitUntilThoseExpire(t *testing.T) { forgetVotes(t, 500*ms, true) }
+
+func forgetVotes(t *testing.T, entryAway time.Duration, saved bool) {
+	t.Helper()
 	tell(t, func(s story) {
 		const deafFor = 500 * ms
 		key, entry := s.open(1), s.follower(usEast)
@@ -26,16 +32,16 @@ func TestForgottenVotesAcknowledgeNothing(t *testing.T) {
 		})
 		s.cut(early, late, deafFor)
 		s.runFor(150 * ms)
-		s.partition(only(entry), 1500*ms)
+		s.partition(only(entry), entryAway)
 		for _, r := range s.list(early) {
 			if r != entry {
 				s.stop(r, powerLoss, 10*ms)
 			}
 		}
-		s.runFor(1500*ms - ms)
+		s.runFor(entryAway - ms)
 		knowing := group(func(r *relay) bool { return r == entry || late(r) })
 		s.partition(knowing, time.Second)
 		s.runFor(time.Second - ms)
-		require.False(t, b.acked())
+		require.Equal(t, saved, b.acked())
 	})
 }
