@@ -191,3 +191,15 @@ func TestWhatVotersSaidAtDeliveryStandsThoughTheyAreWipedBeforeTheImport(t *test
 		require.Equal(t, []Delivered{want}, emitted[Delivered](b))
 	}
 }
+
+// A voter that is recovering awaits itself, and is always in its own reach.
+func TestARecordingIsNotTriedAgainWithoutAQuorumInReach(t *testing.T) {
+	b := standingIn(KeptSale{})
+	b.runFor(recordLimit + locateRetry)
+	b.effects = nil
+	b.runFor(slotDuration)
+	b.step(func() { b.hears(message.Answers, 0, 0); b.Tick() })
+	require.Zero(t, b.Tasks())
+	b.step(func() { b.hears(message.Answers, message.Answers, 0); b.Tick() })
+	require.NotEmpty(t, emitted[Lookup](b))
+}

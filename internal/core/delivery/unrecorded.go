@@ -25,7 +25,7 @@ type unrecorded struct {
 	published, kept bool
 	looks           int
 	nextLook        time.Duration
-	// awaits are the voters that may yet end the doubt. There is nothing to learn unless one is in reach.
+	// awaits are the voters that may yet end the doubt. There is nothing to learn unless one is in reach, with a quorum.
 	awaits []roster.RelayID
 	// intact are the voters that have told of all their copies, which are in bids and copies. That stands though their disks are lost later.
 	intact []roster.RelayID
@@ -81,7 +81,7 @@ func (d *Deliverer) pauseAfter(looks int) time.Duration {
 func (d *Deliverer) lookAgain(u *unrecorded) (over bool) {
 	if u.Imported {
 		isBack := func(id roster.RelayID) bool { return d.Peers.Able(id, message.Answers, d.Now) }
-		if d.Due(u.nextLook) && (u.awaits == nil || slices.ContainsFunc(u.awaits, isBack)) {
+		if d.Due(u.nextLook) && (u.awaits == nil || slices.ContainsFunc(u.awaits, isBack) && d.Roster.IsQuorum(isBack)) {
 			d.standIn(u)
 			return true
 		}

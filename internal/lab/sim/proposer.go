@@ -230,7 +230,10 @@ func (w *world) scatter(signed *block, wait time.Duration) {
 		w.at(max(w.now+wait, w.slotStart(signed.Slot)), func() { w.gossip(signed, pick(w.dice, 0, 0, w.upTo(2*w.attestationsDue(signed.Slot)))) })
 	}
 	for _, r := range relays {
-		w.after(wait+w.upTo(30*ms), func() { w.deliver(signed, r, w.chance(0.7) && !w.inGloas(signed.Slot)) })
+		w.after(wait+w.upTo(30*ms), func() {
+			w.leaveTimeToClaim(signed, r)
+			w.deliver(signed, r, w.chance(0.7) && !w.inGloas(signed.Slot))
+		})
 	}
 }
 

@@ -132,7 +132,7 @@ func (w *world) demandAuction(core group, slot auction.Slot) {
 	w.runFor(20 * ms)
 	// A bid that had to go round broken relays may have used up the slot.
 	if w.now < w.lateAt(slot)-clockError {
-		w.leaveTimeToClaim(slot)
+		w.leaveTime(slot, 2*w.longestRoundTrip(everyone))
 		d := w.deliver(w.sign(best), pick(w.dice, relays...), true)
 		w.runWhile(func() bool { return d.answer == nil })
 		if w.deliverable(best, core) && (d.answer == nil || d.answer.Refusal != nil) {
@@ -148,23 +148,6 @@ func (w *world) demandAuction(core group, slot auction.Slot) {
 	w.poll(core, key, func(*relay, host.Answer) {})
 	w.runFor(10 * ms)
 	w.count("checked: a bare quorum holds an auction")
-}
-
-// leaveTimeToClaim puts off a slot's attestations until a block that is sent now can have a quorum's votes. No payload leaves
-// after that, and drawn slots are shortened while links are not. A 12 s slot leaves 500 ms after its last timely block.
-func (w *world) leaveTimeToClaim(slot auction.Slot) {
-	var longest time.Duration
-	for _, a := range w.regions {
-		for _, b := range w.regions {
-			longest = max(longest, time.Duration(kestrelRoundTrips[a.site][b.site]*w.linkPercent)*ms/100)
-		}
-	}
-	if short := w.now + 2*longest - w.votesDueAt(slot); short > 0 {
-		if w.extended == nil {
-			w.extended = map[auction.Slot]time.Duration{}
-		}
-		w.extended[slot] += short
-	}
 }
 
 // demandSavedBids checks that only a destroyed disk loses a bid, and that its builder alone can read it back.
