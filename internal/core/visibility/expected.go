@@ -77,7 +77,8 @@ func (t *Table) isOpen(e expected) bool { return !e.isStored() && t.holds(e) }
 
 func (t *Table) isBacked(e expected) bool {
 	h := t.host
-	if e.bid.Pledged && !t.WouldTake(e.bid) { // no further copy would get it stored
+	// No further copy makes a voter hold a pledge that it refuses, and a bare quorum cannot do without one region.
+	if e.bid.Pledged && (!t.WouldTake(e.bid) || int(h.Roster.Regions())-t.Silent().Len() <= h.Roster.Majority()) {
 		return false
 	}
 	entry := h.Roster.RegionOf(e.date.Entry)

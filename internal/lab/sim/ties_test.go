@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -64,4 +65,33 @@ func TestNoDateIsRefusedWhenThatLeavesABareQuorum(t *testing.T) {
 		}
 	}
 	knownbug.Expect(t, "R13", breach)
+}
+
+// Voters that have restarted since an auction opened hold none of its pledges, so the others' copies are never enough.
+func TestABareQuorumRefusesNoDateForAPledgeThatOneRegionWillNotHold(t *testing.T) {
+	tellOfCollateral(t, func(s story) {
+		key := s.open(1)
+		s.save(key, 5, usEast)
+		for _, r := range s.voters(euWest) {
+			s.stop(r, crash, 10*ms)
+		}
+		s.runFor(time.Second)
+		for _, r := range s.list(in(euNorth, tokyo)) {
+			s.stop(r, crash, time.Minute)
+		}
+		s.runUntil(s.slotStart(1) - 300*ms)
+		s.simulation = 1800 * ms
+		s.after(100*ms, func() { s.offer(s.newBid(key, 100, secured), s.follower(usEast)) })
+		refused := 0
+		for range 30 {
+			s.poll(in(usEast, usWest, euWest), key, func(_ *relay, a host.Answer) {
+				if a.Refusal != nil {
+					refused++
+				}
+			})
+			s.runFor(20 * ms)
+		}
+		s.runFor(time.Second)
+		assert.Zero(t, refused)
+	})
 }
