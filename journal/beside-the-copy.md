@@ -29,6 +29,8 @@ So the only cures are to echo fewer such bids, and to finish the rest.
 | **The echo falls 150 ms after the date** | Chosen. Without it every later date was refused. The region's bids are then echoed only once stored, so slow disks cost one such gap and not one for each bid |
 
 A sweep found one more kind. Two of four voters refused to hold a pledge, and all four echoed it. A voter now backs only a pledge that it would hold.
+That left a bare quorum in which one region would not hold it, as its voters had restarted since the auction opened. The other two echoed a pledge that could never be stored, and the dates that it won were refused (seed 250008100263).
+While no region can be spared, a pledge is now echoed only once it is stored. In a story that took 96 refusals of 360 to none. Dated requests may wait longer for a pledge then, which was not measured.
 
 ## Dates and leads
 

@@ -1002,3 +1002,11 @@ These await a second reader.
 | `demandValues` | Stricter. It found three bugs, and was not changed. [T11's page](bugs/t11-recorded-value.md) has one case in which it may ask too much |
 
 The simulator's disk now has the store's `kept-from` record, and its corrupt copies name their slot. No check or existing test changed for that.
+
+## Room for a drawn proposer's block (awaiting a second reader)
+
+`P4-delivered` demanded some payloads that P6 forbids, since [the claim's journeys outlasted a short slot](bugs/short-slots-in-the-simulator.md#the-same-for-drawn-proposers). The check is unchanged, and demands the same deliveries within the same second.
+Such a slot's attestations are now put off, as `demandAuction` already did. That is only before Gloas, and only for a faithful block whose delivery is demanded. It goes by the relay's farthest region, so a block whose quorum is nearer gets up to about 100 ms that it did not need.
+
+`TestStreamsFollowABuilderThatReplacesFasterThanItIsSimulated` lets a stream miss one bid, and was left so. Both bids that seed 27 misses were cut 24 to 36 ms before their dates, as an earlier bid had stood for 800 ms after its replacement.
+So they never won at any relay, and a stream is promised only each new winner. The allowance of one is a count and not that rule, which is why that seed fails it.
