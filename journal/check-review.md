@@ -897,7 +897,7 @@ These await a second reader.
 
 ## Skipped pieces arrive
 
-`TestPiecesAreHandedOverAsTheyArrive` demanded that a stream's skipped pieces are not handed over. A delta is now expanded while it arrives, which needs their names. The test demands each name, in order and with no data.
+`TestPiecesAreHandedOverAsTheyArrive` demanded that a stream's skipped pieces are not handed over. A delta is now expanded while it arrives, which needs their names. The test demands each name, in order and with no data. It [has had a second reader](testing-the-bid-path.md#second-reading), and is stricter.
 A second reader found it as strict: no skipped byte is handed over, and nothing else arrives.
 
 ## Leases
@@ -908,7 +908,7 @@ A second reader found the signer's tests as strict: a second message is still re
 
 ## A mutant that follows its line
 
-In `mutants_feed_test.go`, the mutant of `gossip/chain.go` that ignores a parent's root now does so by the condition of the branch, whose body was rewritten. It awaits a second reader.
+In `mutants_feed_test.go`, the mutant of `gossip/chain.go` that ignores a parent's root now does so by the condition of the branch, whose body was rewritten. It [has had a second reader](testing-the-bid-path.md#second-reading), and is still caught.
 
 ## Time to claim in a short slot
 
@@ -975,11 +975,11 @@ It now fails if any node took it with 80% or less, and a fourth case shows that.
 
 ## Digests in one string
 
-`FuzzPeerRequests` demands a table's 4,096 digests as one string of that length, where it demanded 4,096 items. This awaits a second reader.
+`FuzzPeerRequests` demands a table's 4,096 digests as one string of that length, where it demanded 4,096 items. This [has had a second reader](testing-the-bid-path.md#second-reading), and is as strict.
 
 ## Tests of the window, and of the controller that replaced it
 
-These await a second reader.
+These [have had a second reader](testing-the-bid-path.md#second-reading), who restored three. The test of a large bid's retry and the one with S10's mark stay weaker.
 
 - `admission/gauge_test.go` and `backlog_test.go` tested the window, its square law, the rest and late timers, which are gone. `gauge_test.go`, `watch_test.go` and the simulator's `overload_test.go` test the same needs of the controller: it backs off, never stops, ignores one stall or slow builder, and recovers.
 - `TestRegionsTakeTurnsJustAfterAnOverload`, which was expected to fail for S10, is gone. `TestASlotSellsOnFullCoresOrInterfacesAndTheNextIsAsFastAsEver` carries that mark, for its three cases together, since 200 Mbit a second passes or fails with the dice. Y8's test now passes.

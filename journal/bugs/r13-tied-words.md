@@ -75,7 +75,7 @@ Each cell has the headers that the four healthy regions refused, of about 2,100.
 | With two networks on those cores: pledged and replaceable; pledged | 4; 0 | 0; not run |
 
 All four relays refuse the same dates, for about 100 ms, after waiting 300. Two of the 60 starved slots with pledges went unsold, and none of v0.6.1's 45. v0.6.1 broke P5's 200 ms too, mostly by answering late.
-The cause was not traced. It looks like a tie, and voters back a pledge only if they would hold it, on which they can differ.
+The cause was not traced, though it looks like a tie. In the simulator, with no starvation, it was replaceable bids that had a few dates refused, and pledges had none.
 
 To repeat it, run four of these at once on four cores:
 
