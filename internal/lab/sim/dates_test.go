@@ -135,11 +135,18 @@ func (w *world) askAll(key auction.Key, struck group, t *tally) {
 // The notices need a second page, so for a round trip no reply makes the far voter fresh. Bids that it merges meanwhile fall due early.
 func TestAFloodOfNoticesCostsAFarVoterNoDate(t *testing.T) {
 	for _, simulation := range []time.Duration{0, 200 * ms, 300 * ms} {
-		t.Run(simulation.String(), func(t *testing.T) { floodAFarVoter(t, simulation) })
+		t.Run(simulation.String(), func(t *testing.T) {
+			floodAFarVoter(t, simulation, func(s story, key auction.Key) { s.poll(in(2), key, func(*relay, host.Answer) {}) })
+		})
 	}
 }
 
-func floodAFarVoter(t *testing.T, simulation time.Duration) {
+// A bid seldom falls due before it is visible, but may well do so before a request that is dated earlier has come.
+func TestAFloodOfNoticesCostsAFarVoterNoDateFromADistantProposer(t *testing.T) {
+	floodAFarVoter(t, 0, func(s story, key auction.Key) { s.askHeader(s.voters(2)[0], key, new(s.now-100*ms), nil) })
+}
+
+func floodAFarVoter(t *testing.T, simulation time.Duration, ask func(story, auction.Key)) {
 	far := shape{slotDuration: 12 * time.Second, linkPercent: 100, simulation: simulation, regions: []region{{site: int(euWest), voters: 3}, {site: int(euNorth), voters: 3}, {site: int(tokyo), voters: 1}}}
 	tellOn(t, far, func(s story) {
 		key := s.open(1)
@@ -149,7 +156,7 @@ func floodAFarVoter(t *testing.T, simulation time.Duration) {
 			if wei%4 == 0 {
 				s.offer(s.newBid(key, 1+wei, 1+int(wei%3)), s.relays[wei%6])
 			}
-			s.poll(in(2), key, func(*relay, host.Answer) {})
+			ask(s, key)
 			s.runFor(10 * ms)
 		}
 		s.runFor(time.Second)

@@ -174,7 +174,7 @@ var stories = map[string]string{
 	"a relay runs no roster above its levels":                  "TestAFollowerHoldsARiseBackUnlessItIsGone",
 	"a level is on disk before its formats":                    "TestAFailingDiskGetsNoNewFormat",
 	"a reply that leaves notices out makes nobody fresh":       "TestARelayThatMissedABanInACutServesNothingWithoutIt",
-	"a reply that leaves notices out still counts for bids":    "TestAFloodOfNoticesCostsAFarVoterNoDate",
+	"a reply that leaves notices out still counts for bids":    "TestAFloodOfNoticesCostsAFarVoterNoDateFromADistantProposer",
 	"a voter with a partial table is no proof of notices":      "TestAVoterThatHasLostItsTableIsNoProofOfTheBans",
 	"a table waits for the old voters' writes":                 "TestTablesWaitForTheOnlyOldVoterWithAWrite",
 	"a table waits while the old roster is in hand":            "TestTablesWaitForTheOnlyOldVoterWithAWrite",
