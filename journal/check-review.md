@@ -1010,3 +1010,13 @@ Such a slot's attestations are now put off, as `demandAuction` already did. That
 
 `TestStreamsFollowABuilderThatReplacesFasterThanItIsSimulated` lets a stream miss one bid, and was left so. Both bids that seed 27 misses were cut 24 to 36 ms before their dates, as an earlier bid had stood for 800 ms after its replacement.
 So they never won at any relay, and a stream is promised only each new winner. The allowance of one is a count and not that rule, which is why that seed fails it.
+
+## Stories for mutants that outlived the new agreement
+
+These await a second reader. No mutant was dropped or edited, and no rule proved redundant.
+
+- "A quorum settles no tie for the higher bid" survived `TestNoDateIsRefusedWhenThatLeavesABareQuorum`, which stays as it is. Its story is now `TestWordsThatAreMissingDoNotCountForTheHigherBid`.
+- "A rejection waits for news of a publication" survived its story, in which the news won a close race. The story keeps its case, and gains one on short links.
+- "A reply that leaves notices out still counts for bids" survived `TestAFloodOfNoticesCostsAFarVoterNoDate`, which keeps its cases. The same script with dates 100 ms old is now its story.
+- `TestForgottenVotesAcknowledgeNothing` shares its script with a new test, and is otherwise the same.
+- Mutants that took hundreds of seeds, or were not caught in the minutes that they were given, now name a story.
