@@ -1,6 +1,11 @@
 #!/usr/bin/env python3
 """account.py FOLDER [REGION...]: a launch's stages, to the last holder of each of its two nearest other regions, less the link."""
-import collections, glob, json, sys
+import collections
+import glob
+import json
+import sys
+from collections.abc import Iterator
+from typing import Any
 
 REGIONS = ["us-east", "us-west", "eu-west", "eu-north", "tokyo"]
 WAY = [[0, 32.5, 35, 55, 75], [32.5, 0, 62.5, 80, 50], [35, 62.5, 0, 20, 87.5], [55, 80, 20, 0, 90], [75, 50, 87.5, 90, 0]]
@@ -17,11 +22,11 @@ for path in glob.glob(folder + "/*.trace"):
             step, at, block, relay, number = line.split()
             blocks[block][step].append(Mark(int(at) / 1e3, int(relay), int(number)))
 
-def region(relay):
+def region(relay: int) -> int:
     return REGIONS.index(played[(relay - 1) // (report["relays"] // len(played))])
 
-def paths(marks):
-    def first(step, relay):
+def paths(marks: dict[str, list[Any]]) -> Iterator[Any]:
+    def first(step: str, relay: int) -> Any:
         return min((m for m in marks[step] if m.relay == relay), default=None)
     entry = min(marks["valid"]).relay
     if not first("send0", entry) or first("send0", entry).at < first("valid", entry).at:  # outbid, or staged

@@ -4,7 +4,7 @@ import ctypes, mmap, os, random, sys, threading, time
 
 SIZE, HUGE, PAGE, WRITES = 958464, 2 << 20, 4096, 400
 
-def buffer(huge):
+def buffer(huge: bool) -> memoryview:
     memory = mmap.mmap(-1, 2 * HUGE, flags=mmap.MAP_PRIVATE)
     if huge:
         memory.madvise(mmap.MADV_HUGEPAGE)
@@ -13,7 +13,7 @@ def buffer(huge):
         view[at:at + PAGE] = os.urandom(PAGE)
     return view
 
-def hold(path, data, count):
+def hold(path: str, data: memoryview, count: int) -> None:
     file = os.open(path, os.O_CREAT | os.O_RDWR | os.O_DIRECT)
     for n in range(count):
         os.pwrite(file, data, n * SIZE)

@@ -42,10 +42,10 @@ func Int(name string, value int) int {
 }
 '''
 
-def mark(step, block, number="0"):
+def mark(step: str, block: str, number: str = "0") -> str:
     return 'trial.Mark("%s", %s, %s)\n' % (step, block, number)
 
-def before(place, *code):
+def before(place: str, *code: str) -> tuple[str, str]:
     return place, "".join(code) + place
 
 TRACE, JOB, BID, PUT = "trace.BlockHash", "job.Bid.Rank.BlockHash", "bid.Rank.BlockHash", "put.entry.Bid.Rank.BlockHash"

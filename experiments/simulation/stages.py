@@ -3,12 +3,22 @@
 
 usage: stages.py BINARY DEVNET_FLAGS...
 """
-import collections, datetime, glob, json, math, os, subprocess, sys, tempfile
+import collections
+import datetime
+import glob
+import json
+import math
+import os
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterable
+from typing import Any
 
 STEPS = ["granted", "received", "simulating", "valid"]
 
 
-def play(binary, flags):
+def play(binary: str, flags: list[str]) -> list[dict[str, Any]]:
     """Returns the honest bids, and when each block reached each step at each relay, in ms."""
     steps = collections.defaultdict(dict)
     with tempfile.TemporaryDirectory() as run:
@@ -26,7 +36,7 @@ def play(binary, flags):
             for bid in bids if "invalid" not in bid and bid["outcome"] != "auction_closed"]
 
 
-def show(name, times):
+def show(name: str, times: Iterable[float]) -> None:
     if times := sorted(times):
         p50, p99 = (times[math.ceil(share * len(times)) - 1] for share in (0.5, 0.99))
         print(f"{name}: n {len(times)} p50 {p50:.0f} p99 {p99:.0f} max {times[-1]:.0f}")

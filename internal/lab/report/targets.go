@@ -79,7 +79,7 @@ const manyRelays = 1000
 // everywhereLimits are in ms. A workload's faults may add so much, or take it up to faultyLimit if that is zero.
 var everywhereLimits = map[history.Workload]struct{ oneMachine, apart, faults float64 }{
 	history.Headline: {170, 200, 0}, history.Worst: {320, 320, 0}, history.Mixed: {220, 240, 0},
-	history.Osprey: {220, 290, 60}, history.OspreyFull: {280, 450, 60}, history.OspreyPool: {180, 220, 60}, history.OspreyFullPool: {210, 300, 60},
+	history.Osprey: {200, 265, 40}, history.OspreyFull: {260, 380, 60}, history.OspreyPool: {175, 220, 60}, history.OspreyFullPool: {210, 300, 60},
 }
 
 const faultyLimit = 300
