@@ -27,5 +27,5 @@ The machine was shared, so these counts are rough.
 
 - Three runs broke a rule while their cores were starved. One run of random faults charged two streams with P3, in a slot in which v0.6.1 with no faults was refusing too. Its seed did not do so again.
   The devnet's `flapping` and `slow-region` were void and broke rules of time. Both passed on free cores, with a later build.
-- `tollgate devnet --relay` cannot run v0.6.1 in a scenario with no change-over: that release does not know the roster's `format`.
+- `tollgate devnet --relay` cannot run v0.6.1 in a scenario with no change-over: that release does not know the roster's `format`. The devnet now says so, and names the scenario that can.
 - Not played: bursts of large bids, wrong clocks, standbys on purpose, and aimed faults in Fulu or with several voters in a region.

@@ -3,6 +3,7 @@
 package devnet
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -191,13 +192,17 @@ func (d *Devnet) writeFiles() (err error) {
 	if d.Roster, err = writeNetwork(d.Dir, d.Scenario, sites, &d.Options); err != nil {
 		return err
 	}
-	return d.dropUnknownCaps()
+	return d.suitRoster()
 }
 
-// dropUnknownCaps suits the roster to a release that has no caps on builders, and so refuses the key that lifts them.
-func (d *Devnet) dropUnknownCaps() error {
+// suitRoster asks the relays' program what it makes of the roster. One that knows no formats is refused, and
+// one that has no caps on builders is spared the key that lifts them. Any other flaw shows as the relays start.
+func (d *Devnet) suitRoster() error {
 	path := filepath.Join(d.Dir, rosterFile)
-	if !d.Scenario.Traffic.Replays() || exec.CommandContext(d.alive, d.Binary, "roster", "validate", path).Run() == nil {
+	said, err := exec.CommandContext(d.alive, d.Binary, "roster", "validate", path).CombinedOutput()
+	if bytes.Contains(said, []byte(`unknown key "format"`)) {
+		return fmt.Errorf("%s is v0.6.1 or older, and cannot read this release's roster: run it with --scenario change-over, or under its own devnet", d.Binary)
+	} else if err == nil || !d.Scenario.Traffic.Replays() {
 		return nil
 	}
 	for i := range d.Roster.Builders {

@@ -2,6 +2,8 @@ package devnet
 
 import (
 	"io"
+	"os"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -85,4 +87,24 @@ func TestSamplesBracketEachBurstAndEachSlotsWork(t *testing.T) {
 		at = s.next(at)
 		assert.Equal(t, wantMs, at.Sub(genesis).Milliseconds())
 	}
+}
+
+func TestAReleaseThatKnowsNoFormatsRunsOnlyWhereItChangesOver(t *testing.T) {
+	// It stands in for `roster validate` of v0.6.1.
+	const script = `#!/bin/sh
+if grep -q '^format' "$3"; then echo 'tollgate: roster.toml:1: unknown key "format"' >&2; exit 1; fi
+`
+	earlier := filepath.Join(t.TempDir(), "earlier")
+	require.NoError(t, os.WriteFile(earlier, []byte(script), 0o700))
+	layOut := func(name string) error {
+		s, err := scenario.Load(name)
+		require.NoError(t, err)
+		d, err := New(t.Context(), Options{Scenario: s, Binary: earlier, Dir: t.TempDir(), Out: io.Discard})
+		if err != nil {
+			return err
+		}
+		return d.Close()
+	}
+	require.ErrorContains(t, layOut("default"), "--scenario change-over")
+	require.NoError(t, layOut("change-over"))
 }
