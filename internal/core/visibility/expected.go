@@ -77,8 +77,7 @@ func (t *Table) isOpen(e expected) bool { return !e.isStored() && t.holds(e) }
 
 func (t *Table) isBacked(e expected) bool {
 	h := t.host
-	// No further copy makes a voter hold a pledge that it refuses, and a bare quorum cannot do without one region.
-	if e.bid.Pledged && (!t.WouldTake(e.bid) || int(h.Roster.Regions())-t.Silent().Len() <= h.Roster.Majority()) {
+	if e.bid.Pledged { // voters may refuse to hold it, and no further copy would then get it stored
 		return false
 	}
 	entry := h.Roster.RegionOf(e.date.Entry)

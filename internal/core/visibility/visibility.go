@@ -39,8 +39,6 @@ type Table struct {
 	VouchesFrom func() auction.Slot
 	// Mark must be too. It gives a step that is not stored what is known against its bid.
 	Mark func(register.Step) register.Step
-	// WouldTake must be set if any bid is pledged. It reports whether this voter would hold one.
-	WouldTake func(*auction.Bid) bool
 
 	// bids has every bid that is dated or stored, for as long as its slot is in the window.
 	bids     map[message.BidName]*known
