@@ -28,9 +28,9 @@ So the only cures are to echo fewer such bids, and to finish the rest.
 | Finish while disks are slow | On a volume of 60 MB a second the extra copies left the proposer a bid that was 2.2 s old. A voter whose own syncs are slow now finishes nothing |
 | **The echo falls 150 ms after the date** | Chosen. Without it every later date was refused. The region's bids are then echoed only once stored, so slow disks cost one such gap and not one for each bid |
 
-A sweep found one more kind. Two of four voters refused to hold a pledge, and all four echoed it. A voter now backs only a pledge that it would hold.
+A sweep found one more kind. Two of four voters refused to hold a pledge, and all four echoed it. A voter was then made to back only a pledge that it would hold.
 That left a bare quorum in which one region would not hold it, as its voters had restarted since the auction opened. The other two echoed a pledge that could never be stored, and the dates that it won were refused (seed 250008100263).
-While no region can be spared, a pledge is now echoed only once it is stored. In a story that took 96 refusals of 360 to none. Dated requests may wait longer for a pledge then, which was not measured.
+Echoing a pledge only once it was stored, while no region could be spared, took a story's 96 refusals of 360 to none. That is now the rule for every pledge, since [starved relays did better by it](bugs/r13-tied-words.md#with-pledges-on-starved-machines).
 
 ## Dates and leads
 

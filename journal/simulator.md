@@ -39,6 +39,13 @@ block and may announce wrong attributes, and the excuses for lost disks are gone
 | 687763b | 60,000 | 5. Two were [an abandoned parent](bugs/c5-reorg-in-a-gap.md), since fixed, two look like [C15](bugs/c15-lost-preferences.md), and one came with the echo |
 | d4389a9 | 5,000 from 360,000,000, and 5,000 dense ones from 1,000,009,000,000 | 0 |
 | d4389a9 | 97,500 from 400,000,000, and 97,500 dense ones from 1,000,010,000,000 | 9, all refusals: [a dropped roster](bugs/n-roster-nobody-held.md), [a false snapshot](bugs/n-new-disk-taken-for-a-snapshot.md), two of [N26](bugs/n-unread-blocks.md), one of [C13](bugs/c13-two-nodes-of-nine.md) and three of [C15](bugs/c15-lost-preferences.md). The last, 400093670, was not traced, and passes at 1f00c2d |
+| 371d8588, before [agreeing beside the copy](beside-the-copy.md) | 1,077 with collateral from 250,007,200,000 | 6: four of `P4-delivered`, one with `progress`, and two of `true-record`. None was traced |
+| About 7724d881 | 3,000 from 7,300,000, and 1,000 with collateral from 250,007,200,000 | 12: three [short slots](bugs/short-slots-in-the-simulator.md#the-same-for-drawn-proposers), one [recording](bugs/recording-without-a-quorum.md), and three of `available` and five of `true-record` that were not traced |
+| 8188f308 | 600 each from 8,100,000, 500,008,100,000 and 1,000,008,100,000, and 626 from 250,008,100,000 | 5: a short slot, `bounded`, [a pledge](beside-the-copy.md#a-bid-that-is-echoed-and-never-stored) and `true-record`, which all pass at de05405a, and 1000008100326 |
+| de05405a, before its last rebase | 200 each from 9,100,000, 250,009,200,000, 500,009,100,000 and 1,000,009,100,000, and 296 from 250,009,100,000 | 1, 250009100228 |
+
+Two of those are open, and neither is a wrong answer. In 1000008100326 (`available`) a relay whose node names a wrong root refuses a parent that the chain left a second before, as in [C13](bugs/c13-two-nodes-of-nine.md).
+In 250009100228 (`true-record`) a voter with a rolled-back disk writes a row with no value, after five others have written it with one. Why the check thinks that it could have known was not traced.
 
 The fixes before 1f3fd12 are in [the feed's rules](feed-rules.md), [missed reorgs](missed-reorgs.md) and [one winner](one-winner.md). Of its six,
 `P3-abandoned` at 30035021, 30668031 and 30910306 was [a withheld payload behind a wrong root](feed-rules.md#three-troubles-at-once), and `available` at 30583037 was [a fault of the check](check-review.md#after-the-last-million).

@@ -80,3 +80,15 @@ The cause was not traced, though it looks like a tie. In the simulator, with no 
 To repeat it, run four of these at once on four cores:
 
     tollgate devnet --scenario experiments/scenarios/frozen-pledges.toml --seed 3
+
+**Most of that is cured by echoing no pledge until it is stored.** Two networks of each build ran that scenario side by side on four cores, with aef90266 as the old one. Why it helps so much was not traced.
+
+| | Refused of about 2,100, before | Now | getHeader p50 / p90 in ms, before | Now |
+|---|---|---|---|---|
+| Seed 3 | 171, 159 | 26, 34 | 59 / 233, 62 / 226 | 73 / 178, 76 / 187 |
+| Seed 4 | 247, 188 | 16, 0 | 108 / refused, 114 / 352 | 52 / 163, 45 / 151 |
+
+Five of the eight runs were void, as the load ran late. Seed 4 is no fair pair: both new networks were founded too late for their first slot, and their bursts may not have met the same load.
+With seed 3 one slot went unsold under each build, the eleventh. In it 17 and 23 best bids were never seen everywhere, where 1 and 6 had been. Three of the four new runs still broke P5's 200 ms.
+
+In the simulator, with 40 bursts of pledges and no starvation, a dated request's wait went from 1 / 23 ms to 5 / 26 at p90 / p99. With replaceable pledges it went from 1 / 22 to 14 / 30, and with a region cut off too, refusals went from 12 of 21,600 to 16.
