@@ -45,7 +45,7 @@ block and may announce wrong attributes, and the excuses for lost disks are gone
 | de05405a, before its last rebase | 200 each from 9,100,000, 250,009,200,000, 500,009,100,000 and 1,000,009,100,000, and 296 from 250,009,100,000 | 1, 250009100228 |
 
 Two of those are open, and neither is a wrong answer. In 1000008100326 (`available`) a relay whose node names a wrong root refuses a parent that the chain left a second before, as in [C13](bugs/c13-two-nodes-of-nine.md).
-In 250009100228 (`true-record`) a voter with a rolled-back disk writes a row with no value, after five others have written it with one. Why the check thinks that it could have known was not traced.
+In 250009100228 (`true-record`) a voter with a rolled-back disk writes a row with no value, after five others have written it with one. The check counts on another voter, which was rolled back and restarted a second before the bid, and did not vouch for its slot. Whether it could have was not settled.
 
 The fixes before 1f3fd12 are in [the feed's rules](feed-rules.md), [missed reorgs](missed-reorgs.md) and [one winner](one-winner.md). Of its six,
 `P3-abandoned` at 30035021, 30668031 and 30910306 was [a withheld payload behind a wrong root](feed-rules.md#three-troubles-at-once), and `available` at 30583037 was [a fault of the check](check-review.md#after-the-last-million).
