@@ -15,6 +15,14 @@ None of these has a test yet. Most were on cores that other work had filled, whi
 | `replacing`, seed 71, on 40 relays and a busy host | At 89681edb one slot of ten was unsold. At fcfb7b60 the run was void, with 11 deliveries over 1 s and 298 of 4,057 headers refused |
 | `replacing` with random faults, at 86bbd86d | On 40 relays, seed 2286292362 had 8 of 1,642 headers refused for want of a majority while a region was dead, which no fault excused. On five relays and busy cores, seed 187332 broke P5: 12 of 734 were refused or took over 200 ms. The refusals came in slots with 17 and 13 builders, whose [gossip is large](lanes.md#not-built) |
 
+Testers (models) found these to be worse than in an earlier build. None was traced.
+
+| Where | What |
+|---|---|
+| All-new bids of 3 MB on 15 relays, while every disk in two nearby regions failed, at 8188f308 | In two runs of two, a bid was still not stored when it was outbid 1.2 s later. The first run was on crowded cores. v0.6.1 took 525 ms, in one run, and a slot with no fault took 230. No promise was broken. `stillAtWork` and `seemsQueued` in `core/replication` are suspected. It is slot 4 of `tollgate devnet --scenario experiments/scenarios/large-bids-bad-disks.toml --seed 1` |
+| Random faults on links of up to 250 ms | No relay answered 18 of 654 rounds, and 27 of 670, where v0.6.1 left 3 of 676 and 13 of 665. No more slots went unsold. That was before dates allowed for jitter, and was not run again ([the check](independent-check-agreement.md)) |
+| Staked bids with healthy simulators | A bid took 234 ms to be everywhere at the median, where it had taken 195 ([J4](bugs/j4-slow-second-opinion.md)) |
+
 Of 37,000 fresh seeds, 25,500 ran at 9bd3c775 and 11,500 at 8ec93e80. Three failed, and two of those are [explained](bugs/t-spoilt-twin.md). Later commits play them differently, so their passing there shows nothing.
 
 | Seed | Commit | What |
@@ -30,6 +38,12 @@ Seeds 1750088000063 and 1750088000193 fail it at 9797f15a, as "beacon nodes disa
 Seed 1000054000903 fails at the same instant in v0.6.1, so it is not new. Relay C2's node announced a wrong root for the parent during a reorg, and C2 refused a bid on the right one 420 ms later. Why it did is not traced.
 The other three pass at 8d5de0be and in v0.6.1, which shows nothing if they play differently there.
 Of 1,000 fresh seeds from 1000099000000, none failed in either.
+
+## A fault in the devnet
+
+A relay keeps `clock_offset`, `slow_disk` and `failing_disk` in memory, so a restart lifts them. The history still has the fault in force, and the checker excuses what it should not.
+A tester (a model) saw that for the clock, and the code does the same for disks. Any later change to one of the three on that relay sends them all again.
+The cure is for a relay to start with its faults. That changes what every run with overlapping faults plays, so it needs those runs repeated, and is not built.
 
 ## Small faults that a tester found with the manual alone
 

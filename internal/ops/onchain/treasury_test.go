@@ -63,6 +63,7 @@ type relay struct {
 	*onchain.Treasury
 	id    *onchain.Identity
 	books *stakebook.Table
+	group *replicated.Group
 	peers *replicatedtest.Network
 }
 
@@ -71,13 +72,13 @@ func startRelays(t *testing.T, nodes ...branch) (relays []relay) {
 	t.Helper()
 	peers := replicatedtest.New(t, []roster.Member{{ID: 0, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}})
 	for i, node := range nodes {
-		r := relay{id: identity(eth.Gloas, nil), peers: peers}
+		r := relay{id: identity(eth.Gloas, nil), group: &replicated.Group{}, peers: peers}
 		r.id.Network.GenesisTime = time.Now().Add(-time.Minute)
 		policy, _ := r.id.Policy(0)
 		ours := policy.OnChainBuilder
 		ours.Wallet, ours.MaxStakeBid = new(config.Address(ethtest.CoopWallet)), new(config.InEther(80))
 		var err error
-		r.books, err = stakebook.Open(replicated.Config{Dir: t.TempDir(), Self: roster.RelayID(i), Roster: peers.Roster, Peers: peers.Ports[i]}, "coop", nil)
+		r.books, err = stakebook.Open(replicated.Config{Dir: t.TempDir(), Self: roster.RelayID(i), Roster: peers.Roster, Peers: peers.Ports[i], Group: r.group}, "coop", nil)
 		require.NoError(t, err)
 		t.Cleanup(func() { peers.Settle(t); require.NoError(t, r.books.Close()) })
 		r.Treasury = &onchain.Treasury{
