@@ -43,6 +43,7 @@ block and may announce wrong attributes, and the excuses for lost disks are gone
 | About 7724d881 | 3,000 from 7,300,000, and 1,000 with collateral from 250,007,200,000 | 12: three [short slots](bugs/short-slots-in-the-simulator.md#the-same-for-drawn-proposers), one [recording](bugs/recording-without-a-quorum.md), and three of `available` and five of `true-record` that were not traced |
 | 8188f308 | 600 each from 8,100,000, 500,008,100,000 and 1,000,008,100,000, and 626 from 250,008,100,000 | 5: a short slot, `bounded`, [a pledge](beside-the-copy.md#a-bid-that-is-echoed-and-never-stored) and `true-record`, which all pass at de05405a, and 1000008100326 |
 | de05405a, before its last rebase | 200 each from 9,100,000, 250,009,200,000, 500,009,100,000 and 1,000,009,100,000, and 296 from 250,009,100,000 | 1, 250009100228 |
+| 7c3c2419 | 342 from 10,100,000, 165 from 250,010,100,000, 186 from 250,010,200,000 and 121 from 750,010,100,000 | 0 |
 
 Two of those are open, and neither is a wrong answer. In 1000008100326 (`available`) a relay whose node names a wrong root refuses a parent that the chain left a second before, as in [C13](bugs/c13-two-nodes-of-nine.md).
 In 250009100228 (`true-record`) a voter with a rolled-back disk writes a row with no value, after five others have written it with one. The check counts on another voter, which was rolled back and restarted a second before the bid, and did not vouch for its slot. Whether it could have was not settled.
