@@ -17,6 +17,13 @@ func (s story) putClocksBack(by time.Duration) {
 	}
 }
 
+// keepPuttingClocksBack also hides a step that is stamped again.
+func (s story) keepPuttingClocksBack() {
+	for at := time.Duration(0); at < staleLimit; at += 50 * ms {
+		s.after(at, func() { s.putClocksBack(time.Second) })
+	}
+}
+
 // The voters' words prove that the lower bid wins a date, which is still recent when the higher one falls due.
 func TestADatesWinnerIsNotServedOnceABetterBidIsDue(t *testing.T) {
 	t.Parallel()
@@ -40,9 +47,7 @@ func TestABidThatTakesAnothersStepIsDueWhenThatWas(t *testing.T) {
 		key := s.open(1)
 		s.runFor(staleLimit)
 		s.save(key, 1, usEast)
-		for at := time.Duration(0); at < staleLimit; at += 50 * ms {
-			s.after(at, func() { s.putClocksBack(time.Second) })
-		}
+		s.keepPuttingClocksBack()
 		s.runFor(280 * ms)
 		s.offer(s.newBid(key, 2, 1), s.voters(usEast)[0])
 		s.runFor(staleLimit - 280*ms)
@@ -50,4 +55,22 @@ func TestABidThatTakesAnothersStepIsDueWhenThatWas(t *testing.T) {
 			require.NotNil(t, s.header(r, key).Bid)
 		}
 	})
+}
+
+// The relay has missed a step of the clocks, so the bid's date seems far off. The reply that brings the bid also makes it fresh.
+func TestABidThatComesLateIsDueByTheFreshnessBeforeIt(t *testing.T) {
+	for away := 1400 * ms; away <= 1520*ms; away += 40 * ms {
+		tellInSlotsOf(t, 12*time.Second, func(s story) {
+			key, late := s.open(1), s.follower(usEast)
+			s.runFor(staleLimit)
+			s.partition(only(late), away)
+			for _, r := range s.list(only(late).others) {
+				s.stepClock(r, time.Second, never)
+			}
+			s.runFor(time.Second)
+			b := s.save(key, 1, usWest)
+			s.runFor(time.Second)
+			s.serves(late, b)
+		})
+	}
 }
