@@ -104,7 +104,7 @@ type Admission struct {
 	// pace is its last word on the network.
 	pace      message.Pace
 	scheduler scheduler
-	watched   []watched
+	watch     watch
 }
 
 // New returns an admission with no bids.
@@ -117,7 +117,8 @@ func New(h *host.Host, config Config) *Admission {
 	for class := range a.pools {
 		a.pools[class] = newPool()
 	}
-	a.scheduler = scheduler{flights: flights{Host: h, transferTime: config.Replicator.TransferTime}, bar: config.Replicator.Bar, underway: config.Replicator.Underway, strangersDisk: &a.strangersDisk}
+	a.watch.Host = h
+	a.scheduler = scheduler{flights: flights{watch: &a.watch, Host: h, transferTime: config.Replicator.TransferTime}, bar: config.Replicator.Bar, underway: config.Replicator.Underway, strangersDisk: &a.strangersDisk}
 	return a
 }
 
@@ -129,7 +130,7 @@ func (a *Admission) Receive(from host.Route, m message.Message) {
 	case *message.Sent:
 		a.scheduler.onSent(from, m)
 	case *message.Receipt:
-		a.timeReceipt(m)
+		a.watch.time(m)
 		a.scheduler.onReceipt(m)
 	case *message.Valid:
 		a.overtake(&m.Bid)
@@ -138,7 +139,7 @@ func (a *Admission) Receive(from host.Route, m message.Message) {
 		if from.Peer != a.Self.ID {
 			a.strangersDisk.charge(a.Now, diskTime(m.StrangersBytes))
 			if len(m.SentTo) > 0 {
-				a.watch(m.Bid.StepID(), from.Peer)
+				a.watch.add(m.Bid.StepID(), from.Peer)
 			}
 		}
 	case *message.Lull:
@@ -146,13 +147,15 @@ func (a *Admission) Receive(from host.Route, m message.Message) {
 	case *message.Grant:
 		a.onGrant(m)
 	case *message.Loan:
-		a.lent, a.pace = m.Open, m.Pace
+		a.lent = m.Open
+		a.hearPace(m.Pace)
 		a.advanceAll()
 	}
 }
 
 // Tick refuses the bids that have waited in vain, and moves the rest along.
 func (a *Admission) Tick() {
+	a.watch.reckon()
 	a.Heard()
 	a.takeOver()
 	if a.byRank.Len() > 0 {
@@ -192,7 +195,7 @@ func (a *Admission) Forget() {
 	}
 	a.queues = slices.DeleteFunc(a.queues, past)
 	a.forgetAccounts()
-	a.watched = slices.DeleteFunc(a.watched, func(w watched) bool { return a.Now > w.leftAt+longestFlight })
+	a.watch.forget()
 }
 
 // Waiting counts the bids in an auction's queue.

@@ -54,7 +54,8 @@ func (f *flight) shipped() bool { return f.id != auction.Hash{} }
 type flights struct {
 	*host.Host
 	gauge
-	room room
+	room  room
+	watch *watch
 	// No replaceable bid stands in for another, so no region yields those. Each that launches them shares the network until its time here.
 	sharesUntil  [roster.MaxRegions]time.Duration
 	transferTime func(bytes int) time.Duration
@@ -69,8 +70,13 @@ func (fs *flights) launch(from roster.RelayID, key auction.Key, rank auction.Ran
 	return f
 }
 
+// stallsAt is later while launches queue anywhere, since their copies may be what keeps a builder's bytes out.
 func (fs *flights) stallsAt() time.Duration {
-	return fs.Now + min(max(stall, fs.usual(fs.Now).delay(0)), longestGap)
+	patience := stall
+	if fs.watch.anyQueued() {
+		patience = uploadHold
+	}
+	return fs.Now + min(max(patience, fs.usual(fs.Now).delay(0)), longestGap)
 }
 
 // correct takes a relay's word for what it has sent.
@@ -233,7 +239,7 @@ func (fs *flights) next(of []*flight) (at, hastened time.Duration) {
 		case fs.arrived(f):
 			gap = min(gap, (fs.upload() + latenessOf(f.delay, f.bytes)).gap(f.bytes))
 		}
-		gap = max(gap, min(fs.onTheWire(f.bytes), longestGap))
+		gap = max(gap, min(fs.onTheWire(f.bytes), longestGap), fs.slowStart(f, of))
 		at, hastened = max(at, f.launchedAt+gap), max(hastened, f.launchedAt+gap/haste)
 	}
 	return at, hastened

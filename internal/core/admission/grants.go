@@ -89,8 +89,15 @@ func (a *Admission) schedulerID() roster.RelayID {
 	return a.Self.ID
 }
 
+func (a *Admission) hearPace(pace message.Pace) {
+	if a.pace = pace; !a.Self.Voter {
+		a.Peers.Told(pace.Backlog, a.Now)
+	}
+}
+
 func (a *Admission) onGrant(m *message.Grant) {
-	a.strangersDisk.paidAt, a.pace = max(a.strangersDisk.paidAt, a.Now+m.StrangersOwe), m.Pace
+	a.strangersDisk.paidAt = max(a.strangersDisk.paidAt, a.Now+m.StrangersOwe)
+	a.hearPace(m.Pace)
 	q := a.queueFor(m.Key)
 	if q == nil {
 		return

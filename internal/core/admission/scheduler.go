@@ -87,7 +87,7 @@ func (s *scheduler) answer(to want, grant message.Grant) {
 }
 
 func (s *scheduler) pace() message.Pace {
-	return message.Pace{Gap: s.usualGap(), Crowded: s.Now < s.room.noneUntil}
+	return message.Pace{Gap: s.usualGap(), Crowded: s.Now < s.room.noneUntil, Backlog: s.Peers.Backlog()}
 }
 
 func (s *scheduler) unproven(builder auction.PublicKey) (bids int) {

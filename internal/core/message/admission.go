@@ -45,6 +45,8 @@ type Pace struct {
 	Gap time.Duration
 	// Crowded says that bids have lately queued, so that each should go to no more regions than it needs.
 	Crowded bool
+	// Backlog is the scheduler's. A follower hears of too few launches to have its own.
+	Backlog time.Duration
 }
 
 // Loan says whether the receiver may send one bid without waiting for a Grant.

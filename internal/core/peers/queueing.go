@@ -41,8 +41,14 @@ func (v *View) CoresBacklog() time.Duration {
 // Backlog is how long a payload's copies may only be waiting in queues, whatever their cause. It is nearly always zero.
 // A copy that is late by less is not taken for lost, since another would join the same queues.
 func (v *View) Backlog() time.Duration {
-	return max(v.CoresBacklog(), min(queueGrowth*(v.strain.storing-usualStoring), longestBacklog))
+	return max(v.CoresBacklog(), min(queueGrowth*(max(v.strain.storing, v.strain.overdue)-usualStoring), longestBacklog), v.strain.told)
 }
+
+// Overdue notes how late the launches are that have yet to be stored.
+func (v *View) Overdue(late time.Duration) { v.strain.overdue = late }
+
+// Told notes a voter's Backlog.
+func (v *View) Told(backlog, now time.Duration) { v.strain.told, v.strain.toldAt = backlog, now }
 
 // receipts has how much later than the links explain a region's last two came. One alone may have been sent again.
 type receipts struct {
@@ -73,6 +79,9 @@ func (v *View) reckonStoring(now time.Duration) {
 	}
 	slices.Sort(late)
 	v.strain.storing = late[len(late)-v.roster.Majority()]
+	if now-v.strain.toldAt >= longestQueue {
+		v.strain.told = 0
+	}
 }
 
 // reckonQueueing goes by timers, which tell at once, and by round trips, which show the queues that are elsewhere.

@@ -18,8 +18,10 @@ const (
 // strain is what a relay knows of how well it keeps up with its own work.
 type strain struct {
 	late, until, diskUntil, fullUntil, queueing, queuedUntil time.Duration
-	// storing is how late most regions' receipts are.
-	storing time.Duration
+	// storing is how late most regions' receipts are, and overdue how late the launches of most that have none.
+	storing, overdue time.Duration
+	// told is the backlog that a voter had at toldAt.
+	told, toldAt time.Duration
 }
 
 // Strain notes that this relay is behind, so that its peers give their work to others for a while.

@@ -19,11 +19,16 @@ const (
 	maxFinishes = 2
 	// nearEnough is more than two relays differ by on a link, so that they cannot each leave a region to the other.
 	nearEnough = 2 * time.Millisecond
+	// longBacklog is more than a few starved holders cause.
+	longBacklog = 400 * time.Millisecond
 )
 
 func (r *Replicator) finishStranded() {
-	// Its copies may only be waiting for cores or disks, and more would wait behind them.
+	// Its copies may only be waiting for cores, disks or interfaces, and more would wait behind them.
 	if !r.node.Asked() || r.Peers.ShortOfCPU(r.Now) || r.Peers.Prompt(r.Now)&message.PromptDisk == 0 {
+		return
+	}
+	if r.Peers.StoresLate(r.Self.Region, r.Now) || r.Peers.Backlog() > longBacklog {
 		return
 	}
 	for stranded := range r.stamps.Stranded {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
@@ -82,12 +80,6 @@ func sellUnder(t *testing.T, shortage Shortage, bytes int) (breach error) {
 		case after > before*5/4:
 			breach = fmt.Errorf("the next slot took %v over a bid, where the last took %v", after, before)
 		}
-		s.violations = slices.DeleteFunc(s.violations, func(v Violation) bool {
-			if v.Property == Available { // a refused bid, since every header was judged above
-				breach = errors.Join(breach, errors.New(v.String()))
-			}
-			return v.Property == Available
-		})
 	})
 	return breach
 }
@@ -97,14 +89,8 @@ func TestASlotSellsOnSlowDisksAndTheNextIsAsFastAsEver(t *testing.T) {
 	t.Run("each sync takes 100 ms", func(t *testing.T) { assert.NoError(t, sellUnder(t, Shortage{Sync: 100 * ms}, payloadBytes)) })
 }
 
-// The launches of the first half second can be more than the relays work off in a slot. Which case shows that depends on the dice.
 func TestASlotSellsOnFullCoresOrInterfacesAndTheNextIsAsFastAsEver(t *testing.T) {
-	t.Parallel()
-	breaches := make([]error, 3)
-	t.Run("with", func(t *testing.T) {
-		t.Run("too few cores", func(t *testing.T) { breaches[0] = sellUnder(t, Shortage{CoreShare: 8}, payloadBytes) })
-		t.Run("100 Mbit a second", func(t *testing.T) { breaches[1] = sellUnder(t, Shortage{Mbit: 100}, 1_000_000) })
-		t.Run("200 Mbit a second", func(t *testing.T) { breaches[2] = sellUnder(t, Shortage{Mbit: 200}, 2_000_000) })
-	})
-	knownbug.Expect(t, "S10", errors.Join(breaches...))
+	t.Run("too few cores", func(t *testing.T) { assert.NoError(t, sellUnder(t, Shortage{CoreShare: 8}, payloadBytes)) })
+	t.Run("100 Mbit a second", func(t *testing.T) { assert.NoError(t, sellUnder(t, Shortage{Mbit: 100}, 1_000_000)) })
+	t.Run("200 Mbit a second", func(t *testing.T) { assert.NoError(t, sellUnder(t, Shortage{Mbit: 200}, 2_000_000)) })
 }
