@@ -78,7 +78,7 @@ With an eighth of the cores, or 100 Mbit/s that sending and receiving share, the
 | Quiet bids' timings let large ones flood in | A launch of an untried size goes alone |
 | Retries and hedges outnumbered launches ten to one. Followers hear no `Valid`, so theirs never seemed overtaken | Every relay times all receipts for one backlog. A retry waits while its own region's receipt is late |
 
-What remains is the first half second: each region starts two or three launches before any is timed, and their retries, hedges and refetches keep the queues full.
+That left the first half second: each region started two or three launches before any was timed, and their retries, hedges and refetches kept the queues full. [The onset of overload](onset-of-overload.md) has what followed.
 
 | Running relays, single runs on a busy host | Before | After |
 |---|---|---|

@@ -127,3 +127,7 @@ A tester (a model) throttled three regions once, for 1.5 s, and found the first 
 
 The tester then showed that each invalid block used up a turn, which left a slot unsold. That is worse than Y8, so the rest is back.
 A turn is too scarce to spend on a bid that has not been checked, and 30 s is too long to remember one stall. S10's case was not run with the first change alone.
+
+## Since the controller
+
+[The onset of overload](../onset-of-overload.md) has the latest changes and what remains. The test is now `TestASlotSellsThoughOneBidFillsAnInterfaceForLong`.

@@ -139,7 +139,7 @@ func (a *Admission) Receive(from host.Route, m message.Message) {
 		if from.Peer != a.Self.ID {
 			a.strangersDisk.charge(a.Now, diskTime(m.StrangersBytes))
 			if len(m.SentTo) > 0 {
-				a.watch.add(m.Bid.StepID(), from.Peer)
+				a.watch.add(&m.Bid, from.Peer)
 			}
 		}
 	case *message.Lull:
@@ -195,7 +195,7 @@ func (a *Admission) Forget() {
 	}
 	a.queues = slices.DeleteFunc(a.queues, past)
 	a.forgetAccounts()
-	a.watch.forget()
+	a.watch.forget(a.config.Window.Oldest())
 }
 
 // Waiting counts the bids in an auction's queue.

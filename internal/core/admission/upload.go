@@ -232,7 +232,7 @@ func (a *Admission) replicate(w *waiting) {
 	a.count(w.account, -1)
 	a.overtake(w.upload.Bid)
 	a.config.Lanes.Valid(w.upload.Bid)
-	a.watch.add(w.upload.Bid.StepID(), a.Self.ID)
+	a.watch.add(w.upload.Bid, a.Self.ID)
 	a.config.Replicator.Start(w.Request, *w.upload, w.holders)
 }
 

@@ -20,6 +20,7 @@ const (
 // watched is a launch from any region, whose receipts tell this relay of the network's queues.
 type watched struct {
 	id    auction.Hash
+	slot  auction.Slot
 	entry roster.RelayID
 	// leftAt is when it had left its entry relay.
 	leftAt time.Duration
@@ -34,13 +35,13 @@ type watch struct {
 	list []watched
 }
 
-func (w *watch) add(id auction.Hash, entry roster.RelayID) {
+func (w *watch) add(bid *auction.Bid, entry roster.RelayID) {
 	leftAt := w.Now - w.Peers.OneWay(w.Roster.RegionOf(entry), w.Self.Region)
-	w.list = append(w.list[max(len(w.list)+1-mostWatched, 0):], watched{id: id, entry: entry, leftAt: leftAt})
+	w.list = append(w.list[max(len(w.list)+1-mostWatched, 0):], watched{id: bid.StepID(), slot: bid.Key.Slot, entry: entry, leftAt: leftAt})
 }
 
-func (w *watch) forget() {
-	w.list = slices.DeleteFunc(w.list, func(l watched) bool { return w.Now > l.leftAt+longestFlight })
+func (w *watch) forget(oldest auction.Slot) {
+	w.list = slices.DeleteFunc(w.list, func(l watched) bool { return l.slot < oldest || w.Now > l.leftAt+longestFlight })
 }
 
 // late returns how much later than the links explain a region's receipt would be if it came now.

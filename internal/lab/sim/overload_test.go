@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 )
@@ -93,4 +94,9 @@ func TestASlotSellsOnFullCoresOrInterfacesAndTheNextIsAsFastAsEver(t *testing.T)
 	t.Run("too few cores", func(t *testing.T) { assert.NoError(t, sellUnder(t, Shortage{CoreShare: 8}, payloadBytes)) })
 	t.Run("100 Mbit a second", func(t *testing.T) { assert.NoError(t, sellUnder(t, Shortage{Mbit: 100}, 1_000_000)) })
 	t.Run("200 Mbit a second", func(t *testing.T) { assert.NoError(t, sellUnder(t, Shortage{Mbit: 200}, 2_000_000)) })
+}
+
+// Each region's first two launches leave before any can be timed, and at this size they are most of a slot's work.
+func TestASlotSellsThoughOneBidFillsAnInterfaceForLong(t *testing.T) {
+	knownbug.Expect(t, "S10", sellUnder(t, Shortage{Mbit: 200}, 4_000_000))
 }
