@@ -10,12 +10,13 @@ Slow disks passed their 2 s limit only on some seeds. A trace of launches, copie
 | A region launched again 20 to 30 ms after its first, and again at 200 ms, since an unfinished upload was not believed. Up to 19 launches left before one was stored | **Slow start.** A bid of an untried size whose upload is slow has the region for 700 ms a MB. An unfinished one has over 200 ms only if another builder's is slow too |
 | Other regions' copies filled an interface, so uploads brought no bytes and seemed withheld | **Patience.** Such an upload keeps its place for 200 ms while any launch has no receipt |
 | The backlog needed late receipts, and the first came after a second | **Overdue launches** from most regions are a backlog. **Followers** take their scheduler's, or they retried beaten bids to all five regions |
-| Coordinators finished a queued bid with eight more copies | **No finishing** while the region's own receipts are late, or the backlog is long |
+| Coordinators finished a queued bid with eight more copies | **No finishing** while the backlog is over 400 ms |
 
 ## What was tried
 
 Each cell is the age in ms of the proposer's bid in `overload_test.go`, lowest to highest, on four to ten seeds from 0. The limit is 2,000.
 The rules were added in turn, and only some were taken away again, so not every rule has a figure of its own.
+The rows from the third to the sixth also had a stricter rule for finishing, which [failed](#what-failed).
 
 | Rules | Disks, 60 MB/s | An eighth of the cores | 100 Mbit/s | 200 Mbit/s |
 |---|---|---|---|---|
@@ -24,13 +25,14 @@ The rules were added in turn, and only some were taken away again, so not every 
 | All but patience | 540–780 | 840–1,020 | 1,560–1,980 | 840–1,100 |
 | All but patience and followers | 540–1,340 | 840–1,020 | 1,500–2,540 | 840–1,100 |
 | All | | | 1,500–1,980 | |
-| **All, on seeds 10 to 21, which were not used for tuning** | 540–1,260 | 840–1,180 | 1,500–1,540 | 840–1,100 |
+| All, on seeds 10 to 21, which were not used for tuning | 540–1,260 | 840–1,180 | 1,500–1,540 | 840–1,100 |
 
 `osprey` in the simulator did not change: 153 / 195 and 153 / 198 ms at p50 / p99 on seeds 7 and 8, before and after.
 
 ## What failed
 
 - **One window for the network,** of two or three unstored launches. Every region launched as it opened, and 100 Mbit/s had 2,620 on some seeds. It also idled slow disks.
+- **No finishing while the region's own receipts are late.** A cut makes them late too: with two regions flapping, 22 of 1,464 headers were slow, against none.
 - **Only three regions during a backlog.** It gained nothing, and lost at 100 Mbit/s on up to five seeds of eight.
 - **Holding the region for any unfinished upload of an untried size.** It passed, but one builder that withholds or trickles could then hold the others for longer than the scheduler's tests allow.
 

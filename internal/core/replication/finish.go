@@ -25,10 +25,7 @@ const (
 
 func (r *Replicator) finishStranded() {
 	// Its copies may only be waiting for cores, disks or interfaces, and more would wait behind them.
-	if !r.node.Asked() || r.Peers.ShortOfCPU(r.Now) || r.Peers.Prompt(r.Now)&message.PromptDisk == 0 {
-		return
-	}
-	if r.Peers.StoresLate(r.Self.Region, r.Now) || r.Peers.Backlog() > longBacklog {
+	if !r.node.Asked() || r.Peers.ShortOfCPU(r.Now) || r.Peers.Prompt(r.Now)&message.PromptDisk == 0 || r.Peers.Backlog() > longBacklog {
 		return
 	}
 	for stranded := range r.stamps.Stranded {
