@@ -1020,3 +1020,8 @@ These await a second reader. No mutant was dropped or edited, and no rule proved
 - "A reply that leaves notices out still counts for bids" survived `TestAFloodOfNoticesCostsAFarVoterNoDate`, which keeps its cases. The same script with dates 100 ms old is now its story.
 - `TestForgottenVotesAcknowledgeNothing` shares its script with a new test, and is otherwise the same.
 - Mutants that took hundreds of seeds, or were not caught in the minutes that they were given, now name a story.
+
+## Awaiting a second reader: the onset of overload
+
+- `TestASlotSellsOnFullCoresOrInterfacesAndTheNextIsAsFastAsEver` has lost its S10 mark, and `sellUnder` no longer folds `available` violations into its result. Limits, workloads and seeds are unchanged.
+- S10's mark is now on the new `TestASlotSellsThoughOneBidFillsAnInterfaceForLong`.

@@ -26,8 +26,9 @@ The rows from the third to the sixth also had a stricter rule for finishing, whi
 | All but patience and followers | 540–1,340 | 840–1,020 | 1,500–2,540 | 840–1,100 |
 | All | | | 1,500–1,980 | |
 | All, on seeds 10 to 21, which were not used for tuning | 540–1,260 | 840–1,180 | 1,500–1,540 | 840–1,100 |
+| **As built,** on seeds 10 to 19 | 700–1,300 | 840 | 1,500 | 800–840 |
 
-`osprey` in the simulator did not change: 153 / 195 and 153 / 198 ms at p50 / p99 on seeds 7 and 8, before and after.
+`osprey` in the simulator did not change: 153 / 195 and 153 / 198 ms at p50 / p99 on seeds 7 and 8, before and after. That, and the runs below, still had the stricter rule for finishing.
 
 ## What failed
 
