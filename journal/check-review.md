@@ -1013,13 +1013,14 @@ So they never won at any relay, and a stream is promised only each new winner. T
 
 ## Stories for mutants that outlived the new agreement
 
-These await a second reader. No mutant was dropped or edited, and no rule proved redundant.
+These await a second reader. No mutant was dropped, and no rule proved redundant.
 
 - "A quorum settles no tie for the higher bid" survived `TestNoDateIsRefusedWhenThatLeavesABareQuorum`, which stays as it is. Its story is now `TestWordsThatAreMissingDoNotCountForTheHigherBid`.
 - "A rejection waits for news of a publication" survived its story, in which the news won a close race. The story keeps its case, and gains one on short links.
 - "A reply that leaves notices out still counts for bids" survived `TestAFloodOfNoticesCostsAFarVoterNoDate`, which keeps its cases. The same script with dates 100 ms old is now its story.
 - `TestForgottenVotesAcknowledgeNothing` shares its script with a new test, and is otherwise the same.
-- Mutants that took hundreds of seeds, or were not caught in the minutes that they were given, now name a story.
+- "A roster that makes way takes no pledge" survived because `wouldTake` repeats the check in `take`, and the mutant removed only one. It now edits `Changing`, which only those two call.
+- Mutants that took hundreds of seeds, or were not caught in half a minute, now name a story.
 
 ## Awaiting a second reader: the onset of overload
 
