@@ -973,6 +973,10 @@ It now fails if any node took it with 80% or less, and a fourth case shows that.
 
 `TestAFullIzarBlockThatOneRelayIsSentGetsItsEnvelope` signs its block [before the slot](testing-izar.md), and sends it no sooner than the slot's start. Its demands are unchanged. This awaits a second reader.
 
+## More seeds for early top bids
+
+The mutant "no top bid is shown before it wins" survived once other changes had moved the dice. Its story now plays seven more seeds beside its own. This awaits a second reader.
+
 ## Digests in one string
 
 `FuzzPeerRequests` demands a table's 4,096 digests as one string of that length, where it demanded 4,096 items. This [has had a second reader](testing-the-bid-path.md#second-reading), and is as strict.

@@ -59,3 +59,73 @@ With seed 7211, one relay that lost 63% of its CPU was last for 97% of the slowe
 ## The second question for separate machines
 
 The first build with the redesign, 0ec9e21d, was faster on one machine and far slower than v0.6.1 on forty starved ones. Which of its extra work is to blame: the fourth region's copies, the hedges that go to starved voters, or the finishing of echoed bids?
+
+One run of each, on seed 7231 at 5c33c4db, on a calmer cluster. Like runs differ by more than these do, so none was kept.
+
+| Build | p50 / p99 | Copies synced in a second of the burst |
+|---|---|---|
+| v0.6.1 | 225 / 337 | 411 |
+| As built | 222 / 341 | 510 |
+| No hedge goes to a strained voter | 207 / 335 | 492 |
+| Only three regions | 237 / 899, with one starved relay last | 368 |
+| Both, and no finishing | 230 / 367 | 329 |
+
+0ec9e21d had taken 357 / 1,117 and 373 / 1,207 against 295 / 467, and both runs broke P5's 200 ms. It finished bids sooner, and ran on worse hosts. The runs cannot tell those two causes apart.
+
+## After the redesign
+
+The relays' code is that of 629834f8. One machine ran seed 7201 again, with nothing else on it. Forty ran three new seeds alternately with v0.6.1, on a starved pool again: other tenants took 28 to 39% of the CPU of a tenth of them, and 49 to 67% of one's.
+
+| p50 / p90 / p99 | Now | v0.6.1 | The limit |
+|---|---|---|---|
+| One machine | 156 / 179 / 197 | | 88 / 112 / 152 |
+| Forty, seed 7241 | 259 / 398 / 630 | 279 / 398 / 699 | 95 / 113 / 151 |
+| Forty, seed 7242 | 241 / 317 / 378 | 274 / 354 / 422 | 94 / 112 / 152 |
+| Forty, seed 7243 | 238 / 345 / 425 | 247 / 314 / 374 | 92 / 111 / 151 |
+
+| Stage | One machine: typical | Slowest 1% | Forty: typical | Slowest 1% |
+|---|---|---|---|---|
+| Until the carrier is due | 9 | 21 | 32; 25; 24 | **318; 99; 86** |
+| Until its grant | 4 | 9 | 14; 10; 11 | 9; 53; 6 |
+| Made, coded and uploaded | 16 | 24 | 34; 25; 30 | 27; 34; 34 |
+| Validation | 3 | 4 | 6; 5; 6 | 11; 5; 15 |
+| Copies, less the link | 8 | 9 | 19; 21; 20 | **149; 48; 113** |
+| The holder's check and sync | 7 | 20 | 11; 10; 10 | 7; 25; 12 |
+| Links | 82 | 103 | 103; 106; 98 | 110; 87; 108 |
+| Receipts, the date's margin, timers and the probe | 28 | 16 | 40; 39; 40 | 18; 51; 64 |
+
+Here "Links" is the way of the receipt that the last relay needed, which may be shorter than the farthest relay's. The difference falls in the last row.
+
+| When half / 90% / the last had finished | One machine: typical | Slowest 1% | Forty, seed 7243: typical | Slowest 1% |
+|---|---|---|---|---|
+| Holders have it, from the grant, less the link | 26 / 29 / 31 | 37 / 40 / 44 | 49 / 64 / 66 | 115 / 168 / **231** |
+| Holders have synced it, likewise | 32 / 36 / 37 | 46 / 56 / 66 | 55 / 71 / 77 | 125 / 175 / **237** |
+| Relays show it, from when the best bid was due | 154 / 156 / 156 | 182 / 197 / 206 | 223 / 231 / 238 | 370 / 411 / 438 |
+
+| Machines in the bursts | The one machine | Forty: middle | 90th percentile | Most |
+|---|---|---|---|---|
+| Computing, % of the cores | 65 | 36 to 37 | 50 to 56 | 65 to 74 |
+| A thread waits for a core, % of the time | 28 | 29 to 31 | 49 to 53 | 57 to 67 |
+| The disk is busy, % of the time | 55 | 2 | 4 to 6 | 5 to 9 |
+| Sent, % of a gigabit | Not measured | 7 to 9 | 16 to 20 | 20 to 25 |
+
+**On one machine the gap between launches is no longer the tail.** It fell from 85 to 21, and 34 of 42 launches a second lead. What is left above the limit is one launch's own path, about 38, and its slow syncs on the shared disk.
+
+**On forty, slow machines stand in the way.** The best-placed region launches about 60% of the carriers, so its voters are the busiest, while the middle machine is idle for over half of the burst.
+A region's receipt needs all four of the holders that were asked, so one starved holder makes a launch late, and the controller then widens every gap: there were only 24 to 27 launches a second.
+Two starved relays were last for about 65% of the slowest tenth. The next things to try are to choose holders and forwarders by how late their copies are, and to give a starved relay less to read.
+
+## Alternated runs on one machine
+
+Each is `osprey` on a fresh 32-core VM. "Waited" is the seconds for which its cores waited for their host. Each set began with one short run of each build, which is left out unless it failed.
+
+| Build | Slots | p99 | v0.6.1 | Waited; v0.6.1 |
+|---|---|---|---|---|
+| 7b6431d6 | 5 | 1,650, 1,494, 1,827 | 2,173, 1,174, 929 | 973, 670, 483; 948, 879, 672 |
+| 686d9122 | 3 | 213, 211, 214 | 287, 269, 263 | 2, 3, 1; 43, 1, 2 |
+| The code of 629834f8 | 3 | 375, 227, 1,037 | 834, 285, 605 | 117, 12, 300; 288, 11, 377 |
+| 629834f8 | 3 | 296, 261, 379 | 392, 312, 295 | 56, 34, 19; 192, 52, 19 |
+
+The first host had about a third of its CPU taken. All of 7b6431d6's runs there broke P5's rules on service, and refused 11 to 18% of headers. One also broke P1's rule on the best bid and left a slot unsold.
+v0.6.1 refused 27, 7 and 0%, and broke P5's rules in two. Neither sold its short run's slot. [The onset of overload](onset-of-overload.md) was changed after that.
+In the third set, one run of v0.6.1 broke P5's 200 ms. In the fourth, 629834f8's first run had three slots and debug logs, waited 50 s, took 216 / 689, and had one violation. Its rule was not printed.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
 	"time"
@@ -15,11 +16,19 @@ import (
 func TestNoTopBidIsShownBeforeADatedRequestWouldGetIt(t *testing.T) {
 	t.Parallel()
 	late := []reflect.Type{reflect.TypeFor[*message.Valid](), reflect.TypeFor[*message.Copy](), reflect.TypeFor[*message.Receipt]()}
-	for name, sky := range map[string]weather{"on time": {}, "late": {delay: 0.7, longestDelay: 150 * ms, kinds: late}} {
+	type run struct {
+		sky  weather
+		seed uint64
+	}
+	runs := map[string]run{"on time": {}}
+	for seed := range uint64(8) { // in some, no news is late enough
+		runs[fmt.Sprint("late ", seed)] = run{weather{delay: 0.7, longestDelay: 150 * ms, kinds: late}, seed}
+	}
+	for name, r := range runs {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, key := nearSlot(t, 0, 100)
-			s.storm(sky, time.Hour)
+			s, key := nearSlot(t, r.seed, 100)
+			s.storm(r.sky, time.Hour)
 			shown, early := 0, 0
 			s.ledger.onLeading = func(p *process, b *bid) {
 				shown++
