@@ -125,7 +125,10 @@ Each is `osprey` on a fresh 32-core VM. "Waited" is the seconds for which its co
 | 686d9122 | 3 | 213, 211, 214 | 287, 269, 263 | 2, 3, 1; 43, 1, 2 |
 | The code of 629834f8 | 3 | 375, 227, 1,037 | 834, 285, 605 | 117, 12, 300; 288, 11, 377 |
 | 629834f8 | 3 | 296, 261, 379 | 392, 312, 295 | 56, 34, 19; 192, 52, 19 |
+| e6048ac4, whose relays are the same | 2 | 213, 240, 229 | 331, 326, 249 | 12, 51, 4; 152, 43, 2, each over four workloads |
 
 The first host had about a third of its CPU taken. All of 7b6431d6's runs there broke P5's rules on service, and refused 11 to 18% of headers. One also broke P1's rule on the best bid and left a slot unsold.
 v0.6.1 refused 27, 7 and 0%, and broke P5's rules in two. Neither sold its short run's slot. [The onset of overload](onset-of-overload.md) was changed after that.
 In the third set, one run of v0.6.1 broke P5's 200 ms. In the fourth, 629834f8's first run had three slots and debug logs, waited 50 s, took 216 / 689, and had one violation. Its rule was not printed.
+
+686d9122 is from before that change, and had the calmest host. It was not alternated with the later builds, so what the change costs calm traffic on running relays is not known.
