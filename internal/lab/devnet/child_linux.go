@@ -27,3 +27,20 @@ func slackenTimers() {
 	const slack = 400 * time.Microsecond
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // only saves CPU
 }
+
+// confine leaves the calling thread and its children the first few of its cores, or with 0 all of them.
+func confine(cores int) error {
+	if cores == 0 {
+		return nil
+	}
+	var own, kept unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &own); err != nil {
+		return err
+	}
+	for core := 0; kept.Count() < min(cores, own.Count()); core++ {
+		if own.IsSet(core) {
+			kept.Set(core)
+		}
+	}
+	return unix.SchedSetaffinity(0, &kept)
+}

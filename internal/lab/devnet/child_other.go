@@ -11,3 +11,5 @@ func childAttributes() *syscall.SysProcAttr { return nil }
 func slackenTimers() {}
 
 func giveWay() {}
+
+func confine(int) error { return nil }

@@ -155,7 +155,7 @@ func (d *Devnet) placeRelays() error {
 			Relay:   relay,
 			ports:   ports,
 			admin:   NewAdmin(relay.Name, ports.admin),
-			process: &process{binary: d.Binary, dir: filepath.Join(d.Dir, relay.Name), env: env, crowded: crowded, crashed: d.fail},
+			process: &process{binary: d.Binary, dir: filepath.Join(d.Dir, relay.Name), env: env, crowded: crowded, cores: d.Scenario.Relay.SharedCores, crashed: d.fail},
 		})
 	}
 	return nil

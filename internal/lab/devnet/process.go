@@ -25,6 +25,8 @@ type process struct {
 	env []string
 	// crowded is set if the relays could take the cores from the devnet, which carries every link and times every answer.
 	crowded bool
+	// cores, if set, confines it to so many of the devnet's own, which are the same for every relay.
+	cores int
 	// crashed is told of an exit that nobody asked for.
 	crashed func(error)
 
@@ -79,7 +81,10 @@ func (p *process) supervise(cmd *exec.Cmd, c *child, started chan<- error) {
 		giveWay()
 	}
 
-	err := cmd.Start()
+	err := confine(p.cores)
+	if err == nil {
+		err = cmd.Start()
+	}
 	c.Process = cmd.Process
 	started <- err
 	if err != nil {

@@ -20,6 +20,8 @@ type Run struct {
 	// that is bid for: -500 ms and 0 for a burst that ends as the slot begins.
 	BurstStart time.Duration `json:"burst_start_ns"`
 	BurstEnd   time.Duration `json:"burst_end_ns"`
+	// CalmSlots are those between the overloads of a run that has some.
+	CalmSlots []uint64 `json:"calm_slots,omitempty"`
 	// Shapes describes the slots whose traffic was drawn for them alone.
 	Shapes map[uint64]Shape `json:"shapes,omitempty"`
 	// Targets names the workload whose targets the run should meet, if any.
@@ -89,10 +91,12 @@ const (
 	OspreyFull     Workload = "osprey-full"
 	OspreyPool     Workload = "osprey-pool"
 	OspreyFullPool Workload = "osprey-full-pool"
+
+	Overload Workload = "overload"
 )
 
 // Workloads lists them all.
-var Workloads = []Workload{Headline, Worst, Mixed, Osprey, OspreyFull, OspreyPool, OspreyFullPool}
+var Workloads = []Workload{Headline, Worst, Mixed, Osprey, OspreyFull, OspreyPool, OspreyFullPool, Overload}
 
 // Hardware is what the relays ran on. A bandwidth of zero has no limit.
 type Hardware struct {

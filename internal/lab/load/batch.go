@@ -182,7 +182,7 @@ func (r *run) intent(slot auction.Slot, o *offer, recipients map[auction.PublicK
 		intent.Value = discounted(o.Value, place)
 	}
 	if network.InGloas(slot) {
-		intent.Value, intent.AccessListBytes = wholeGwei(intent.Value), r.config.Traffic.AccessListBytes
+		intent.Value, intent.AccessListBytes = wholeGwei(intent.Value), r.config.accessListBytes(slot)
 	}
 	if fork, _ := network.ForkAt(slot); fork >= eth.Heze && slot%2 == 0 { // the others have only empty lists
 		intent.Requests = ethtest.Requests(fork)

@@ -165,7 +165,7 @@ func (b *bidding) newRecord(o *offer, relay int) history.Bid {
 	if size := o.signed.RealSize(); size > 0 {
 		record.Bytes, record.NewBytes = size, 0 // the schedule's sizes are of made-up transactions
 	} else if b.chain.Network().InGloas(trace.Slot) {
-		record.ListBytes = b.config.Traffic.AccessListBytes
+		record.ListBytes = b.config.accessListBytes(trace.Slot)
 	}
 	if o.form.Encoding != "" {
 		record.Client = o.form.Name

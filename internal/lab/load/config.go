@@ -115,3 +115,10 @@ func (c *Config) shardOf(builder int) int {
 
 // near reports whether a relay is in this process's region.
 func (c *Config) near(relay int) bool { return c.Region == "" || c.Relays[relay].Region == c.Region }
+
+func (c *Config) accessListBytes(slot auction.Slot) int {
+	if slices.Contains(c.Traffic.CalmSlots, uint64(slot)) {
+		return traffic.CalmListBytes
+	}
+	return c.Traffic.AccessListBytes
+}

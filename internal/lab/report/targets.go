@@ -40,6 +40,9 @@ func (r *Report) targets(x *evidence.Index) []Target {
 	if x.Run.Targets == "" {
 		return nil
 	}
+	if x.Run.Targets == history.Overload {
+		return r.overloadTargets(x)
+	}
 	faults := faultsUnderLoad(x)
 	targets := []Target{
 		atMost("Bid to everywhere p99", r.BidToEverywhere.p99(), everywhereLimit(&x.Run, !faults.Healthy()), unitMillis),
@@ -71,6 +74,31 @@ func (r *Report) targets(x *evidence.Index) []Target {
 			atMost("Bytes between regions a slot", megabytes(r.CrossRegionBytes), 250, unitMegabytes))
 	}
 	return targets
+}
+
+// overloadTargets ask for no speed in the overloaded slots. That each relay's best bid is taken is a rule of P1.
+func (r *Report) overloadTargets(x *evidence.Index) []Target {
+	return []Target{
+		atLeast("Slots sold", percent(r.Sales.Share), 100, unitPercent),
+		atMost("getHeader p99 in the burst", r.GetHeader.p99(), 200, unitMillis),
+		atMost("getHeader refusals", percent(r.Refusals.Fraction), 1, unitPercent),
+		atMost("Signed block to payload, slowest", r.GetPayload.ifAny(r.GetPayload.Max), 1000, unitMillis),
+		atMost("Slowest calm slot, against the first", r.calmSlowdown(x.Run.CalmSlots), 125, unitPercent),
+	}
+}
+
+// calmSlowdown compares the calm slots' medians of bid-to-everywhere.
+func (r *Report) calmSlowdown(calm []uint64) *float64 {
+	var medians []float64
+	for _, slot := range calm {
+		if figure := r.BidToEverywhere.BySlot[slot]; figure.N > 0 {
+			medians = append(medians, figure.P50)
+		}
+	}
+	if len(medians) < 2 {
+		return nil
+	}
+	return percent(ratio(slices.Max(medians[1:]), medians[0]))
 }
 
 // manyRelays is the size from which a network is allowed a little more.

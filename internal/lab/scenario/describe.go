@@ -13,7 +13,7 @@ import (
 func (s *Scenario) Describe(seed uint64, network *eth.Network, first auction.Slot) history.Run {
 	run := history.Run{
 		Scenario: s.Name, Seed: seed, Genesis: history.At(network.GenesisTime), SlotDuration: network.SlotDuration, SlotLengths: network.Retimings(),
-		CloseAt: s.Relay.ClosingTime(), Targets: s.Targets, Hardware: s.hardware(),
+		CloseAt: s.Relay.ClosingTime(), Targets: s.Targets, CalmSlots: s.Traffic.CalmSlots, Hardware: s.hardware(),
 	}
 	if epoch := network.Current().Start(eth.Gloas); epoch != eth.Never {
 		run.GloasSlot = new(epoch * network.SlotsPerEpoch)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -47,6 +48,8 @@ type RelaySettings struct {
 	// Cores is each relay's GOMAXPROCS.
 	Cores    int `toml:"cores"`
 	BulkMbit int `toml:"bulk_mbit"`
+	// SharedCores, if set, is how many of the machine's cores all relays have between them.
+	SharedCores int `toml:"shared_cores"`
 	// The next four are as in a relay's config, and CloseAt and ReplaceAfter are as in the roster.
 	Retention      tomlfile.Duration  `toml:"retention"`
 	TraceRetention tomlfile.Duration  `toml:"trace_retention"`
@@ -183,6 +186,8 @@ func (s *Scenario) override(assignment string) (*tomlfile.File, error) {
 func (s *Scenario) validate(files tomlfile.Layers) error {
 	files.Require(s.Slots > 0, "slots", "must be at least 1")
 	files.Require(s.Relay.Cores > 0, "relay.cores", "must be at least 1")
+	files.Require(s.Relay.SharedCores >= 0, "relay.shared_cores", "must not be negative")
+	files.Require(s.Relay.SharedCores == 0 || runtime.GOOS == "linux", "relay.shared_cores", "needs Linux")
 	files.Require(s.Relay.BulkMbit > 0, "relay.bulk_mbit", "must be at least 1")
 	files.Require(slices.Contains([]int{5, 7, 9}, s.Relay.SimulatorLists), "relay.simulator_lists", "must be 5, 7 or 9")
 	files.Require(s.Relay.SimulatorCapacity > 0, "relay.simulator_capacity", "must be at least 1")

@@ -53,11 +53,17 @@ func (s *Settings) Varies() bool { return s.Mixed.Enabled && !s.Replays() }
 
 const earlyEnd Millis = -300
 
+// CalmListBytes is the size of an access list in a calm slot.
+const CalmListBytes = 5_000
+
 // InSlot returns the settings that hold in one slot of a run.
 func (s *Settings) InSlot(seed uint64, slot auction.Slot) *Settings {
 	if slices.Contains(s.EarlySlots, uint64(slot)) {
 		s = new(*s)
 		s.BurstEnd = earlyEnd
+	}
+	if slices.Contains(s.CalmSlots, uint64(slot)) {
+		return s.calm()
 	}
 	if !s.Varies() {
 		return s
@@ -84,6 +90,13 @@ func (s *Settings) InSlot(seed uint64, slot auction.Slot) *Settings {
 		drawn.Values, drawn.Burst = Topping, max(drawn.Burst, Millis(m.Burst[1]/2))
 	}
 	return &drawn
+}
+
+// calm has so little in it that even the relays of an overload scenario are nearly idle.
+func (s Settings) calm() *Settings {
+	s.SteadyRate, s.BurstRate, s.Values, s.LateWinner = 5, 10, Rising, false
+	s.Payloads, s.SharedBytes, s.AccessListBytes, s.Blobs, s.BlobPool = Shared, 20_000, CalmListBytes, 0, 0
+	return &s
 }
 
 // Shape describes a slot's settings in a few words.

@@ -159,3 +159,15 @@ func TestTheSameBidsCanBeStreamedOrSentWhole(t *testing.T) {
 		require.Equal(t, streamed[i], whole)
 	}
 }
+
+func TestACalmSlotHasAFewSmallBids(t *testing.T) {
+	s := Kestrel()
+	s.CalmSlots = []uint64{2}
+	source, err := NewSource(s, []Relay{{Name: "a-1", Region: "a"}}, 1, 1)
+	require.NoError(t, err)
+	require.Greater(t, len(source.Bids(1)), 5000)
+	require.Len(t, source.Bids(2), 45)
+	for _, bid := range source.Bids(2) {
+		require.Less(t, bid.Size().Bytes(), 30_000)
+	}
+}

@@ -100,6 +100,8 @@ type Settings struct {
 	BurstEnd   Millis  `toml:"burst_end_ms"`
 	// EarlySlots end their bidding before they start, so that even a slot of 4 s has time for a settled round.
 	EarlySlots []uint64 `toml:"early_slots"`
+	// CalmSlots have a few small bids, whatever the other slots have.
+	CalmSlots []uint64 `toml:"calm_slots"`
 
 	Values Values `toml:"values"`
 	// Drift is the rise in price over the burst.
