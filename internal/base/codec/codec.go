@@ -37,7 +37,7 @@ func Marshal[T any](v *T) []byte { return Append(make([]byte, 0, usualSize), v) 
 
 // Append adds the encoding of *v to dst.
 func Append[T any](dst []byte, v *T) []byte {
-	return formOf(reflect.TypeFor[T]()).write(dst, reflect.ValueOf(v).Elem(), nil)
+	return formOf(reflect.TypeFor[T]()).write(dst, address(v), nil)
 }
 
 // Unmarshal decodes all of data into *v, which keeps no reference to it.
@@ -53,7 +53,7 @@ func Unmarshal[T any](data []byte, v *T) error {
 func UnmarshalFirst[T any](data []byte, v *T) (rest []byte, err error) {
 	*v = *new(T)
 	r := reader{rest: data}
-	if r.value(formOf(reflect.TypeFor[T]()), reflect.ValueOf(v).Elem()); r.err != nil {
+	if r.value(formOf(reflect.TypeFor[T]()), address(v)); r.err != nil {
 		return nil, fmt.Errorf("%T: %w", *v, r.err)
 	}
 	return r.rest, nil

@@ -12,26 +12,43 @@ const (
 	boolShape shape = iota
 	unsignedShape
 	signedShape
-	stringShape
 	byteArrayShape
+	stringShape
 	byteSliceShape
-	arrayShape
 	sliceShape
 	pointerShape
+	arrayShape
 	structShape
 	unionShape
 )
 
+// isPlain is true of a value that its layout describes in full.
+func (l layout) isPlain() bool { return l.shape <= byteArrayShape }
+
+// isOptional is true of a value that takes one byte, 0, when it is empty or nil.
+func (l layout) isOptional() bool { return stringShape <= l.shape && l.shape <= pointerShape }
+
 // form is what the codec needs to know of a type, worked out once.
 type form struct {
-	shape  shape
-	item   *form // of an array, a slice or a pointer
-	fields []field
+	layout
+	// pointerless values may lie in memory that the collector does not scan.
+	pointerless bool
+	length      int   // of an array
+	item        *form // of an array, a slice or a pointer
+	fields      []field
+	kind        reflect.Type
 }
 
+type layout struct {
+	shape shape
+	size  uint32
+}
+
+// field repeats its form's layout, which spares most fields a cache miss.
 type field struct {
-	index int
-	*form
+	layout
+	offset uintptr
+	form   *form
 }
 
 var forms sync.Map // reflect.Type to *form
@@ -49,15 +66,18 @@ func describe(t reflect.Type, begun map[reflect.Type]*form) *form {
 	if f := begun[t]; f != nil {
 		return f
 	}
-	f := &form{shape: shapeOf(t)}
-	begun[t] = f
+	f := &form{layout: layout{shapeOf(t), uint32(t.Size())}, pointerless: isPointerless(t), kind: t}
+	if begun[t] = f; t.Kind() == reflect.Array {
+		f.length = t.Len()
+	}
 	switch f.shape {
 	case arrayShape, sliceShape, pointerShape:
 		f.item = describe(t.Elem(), begun)
 	case structShape:
 		for i := range t.NumField() {
 			if t.Field(i).IsExported() {
-				f.fields = append(f.fields, field{i, describe(t.Field(i).Type, begun)})
+				of := describe(t.Field(i).Type, begun)
+				f.fields = append(f.fields, field{of.layout, t.Field(i).Offset, of})
 			}
 		}
 		if t.NumField() > 0 && len(f.fields) == 0 { // such as time.Time, which would arrive empty
@@ -65,6 +85,22 @@ func describe(t reflect.Type, begun map[reflect.Type]*form) *form {
 		}
 	}
 	return f
+}
+
+func isPointerless(t reflect.Type) bool {
+	switch t.Kind() {
+	case reflect.Array:
+		return isPointerless(t.Elem())
+	case reflect.Struct:
+		for field := range t.Fields() {
+			if !isPointerless(field.Type) {
+				return false
+			}
+		}
+		return true
+	default:
+		return t.Kind() <= reflect.Complex128
+	}
 }
 
 func shapeOf(t reflect.Type) shape {

@@ -22,58 +22,67 @@ type reader struct {
 	err   error
 }
 
-func (r *reader) value(f *form, v reflect.Value) {
+func (r *reader) value(f *form, at address) {
 	switch f.shape {
-	case boolShape:
-		v.SetBool(r.bool())
-	case unsignedShape:
-		n := r.uvarint()
-		r.require(!v.OverflowUint(n))
-		v.SetUint(n)
-	case signedShape:
-		zigzag := r.uvarint()
-		n := int64(zigzag>>1) ^ -int64(zigzag&1)
-		r.require(!v.OverflowInt(n))
-		v.SetInt(n)
+	case boolShape, unsignedShape, signedShape, byteArrayShape:
+		r.plain(f.layout, at)
 	case stringShape:
-		v.SetString(string(r.take(r.count())))
-	case byteArrayShape:
-		copy(v.Bytes(), r.take(v.Len()))
+		*(*string)(at) = string(r.take(r.count()))
 	case byteSliceShape:
 		if count := r.count(); count > 0 {
-			v.SetBytes(bytes.Clone(r.take(count)))
+			*(*[]byte)(at) = bytes.Clone(r.take(count))
 		}
 	case arrayShape:
-		for i := range v.Len() {
-			r.value(f.item, v.Index(i))
+		for i := range f.length {
+			r.value(f.item, f.item.nth(at, i))
 		}
 	case sliceShape:
-		r.slice(f.item, v)
+		r.slice(f, (*slice)(at))
 	case pointerShape:
 		if r.bool() {
-			v.Set(reflect.New(v.Type().Elem()))
-			r.value(f.item, v.Elem())
+			*(*address)(at) = reflect.New(f.item.kind).UnsafePointer()
+			r.value(f.item, *(*address)(at))
 		}
 	case structShape:
-		r.fields(f.fields, v)
+		r.fields(f.fields, at)
 	case unionShape:
 		if member := r.member(); r.err == nil {
-			v.Set(member)
+			reflect.NewAt(f.kind, at).Elem().Set(member)
 		}
 	}
 }
 
+func (r *reader) plain(l layout, at address) {
+	if l.shape == byteArrayShape {
+		copy(l.bytes(at, 1), r.take(int(l.size)))
+		return
+	}
+	n := r.uvarint()
+	if !r.require(n>>(8*l.size) == 0 && (l.shape != boolShape || n <= 1)) {
+		return
+	}
+	if l.shape == signedShape {
+		n = n>>1 ^ -(n & 1)
+	}
+	l.setInteger(at, n)
+}
+
 // fields leaves at zero those that an older sender lacks, and skips those that a newer one added.
-func (r *reader) fields(fields []field, v reflect.Value) {
+func (r *reader) fields(fields []field, at address) {
 	own := r.take(r.count())
 	after := r.rest
 	r.rest, r.depth = own, r.depth+1
 	r.require(r.depth <= maxDepth)
-	for _, field := range fields {
-		if len(r.rest) > 0 {
-			r.value(field.form, v.Field(field.index))
-		} else {
-			r.require(field.shape != unionShape) // its zero is nil, which no receiver expects
+	for i := range fields {
+		switch f := &fields[i]; {
+		case len(r.rest) == 0:
+			r.require(f.shape != unionShape) // its zero is nil, which no receiver expects
+		case f.isPlain():
+			r.plain(f.layout, f.in(at))
+		case r.rest[0] == 0 && f.isOptional():
+			r.rest = r.rest[1:]
+		default:
+			r.value(f.form, f.in(at))
 		}
 	}
 	if r.depth--; r.err == nil {
@@ -82,23 +91,24 @@ func (r *reader) fields(fields []field, v reflect.Value) {
 }
 
 // slice leaves an empty slice nil. It grows only as items turn up, so a false count costs little memory.
-func (r *reader) slice(item *form, v reflect.Value) {
-	count := r.count()
+func (r *reader) slice(f *form, list *slice) {
+	count, item := r.count(), f.item
 	if item.shape == byteArrayShape {
-		if data := r.take(count * v.Type().Elem().Len()); r.err == nil {
-			v.Grow(count)
-			v.SetLen(count)
-			copy(bytesOfArrays(v), data)
+		if data := r.take(count * int(item.size)); r.err == nil && count > 0 {
+			f.resize(list, count)
+			copy(item.bytes(list.first, count), data)
 		}
 		return
 	}
-	for i, room := 0, 0; i < count && r.err == nil; i++ {
-		if i == room {
-			room = min(count, 2*i+trustedItems)
-			v.Grow(room - i)
-			v.SetLen(room)
+	for i := 0; i < count && r.err == nil; i++ {
+		if i == list.count {
+			f.resize(list, min(count, 2*i+trustedItems))
 		}
-		r.value(item, v.Index(i))
+		if item.shape == structShape {
+			r.fields(item.fields, item.nth(list.first, i))
+		} else {
+			r.value(item, item.nth(list.first, i))
+		}
 	}
 }
 

@@ -84,7 +84,7 @@ func (u *Union) Append(dst []byte, v any) []byte {
 	if m == nil {
 		panic(fmt.Sprintf("codec: %T was not added to the union", v))
 	}
-	return m.form.write(binary.BigEndian.AppendUint16(dst, m.tag), reflect.ValueOf(v).Elem(), u)
+	return m.form.write(binary.BigEndian.AppendUint16(dst, m.tag), reflect.ValueOf(v).UnsafePointer(), u)
 }
 
 // Unmarshal decodes all of data, and returns a pointer to a member.
@@ -117,6 +117,6 @@ func (r *reader) member() (pointer reflect.Value) {
 		return pointer
 	}
 	pointer = reflect.New(m.kind)
-	r.value(m.form, pointer.Elem())
+	r.value(m.form, pointer.UnsafePointer())
 	return pointer
 }

@@ -4,56 +4,68 @@ import (
 	"encoding/binary"
 	"reflect"
 	"slices"
-	"unsafe"
 )
 
-// write appends v, which must be addressable.
-func (f *form) write(dst []byte, v reflect.Value, union *Union) []byte {
+func (f *form) write(dst []byte, at address, union *Union) []byte {
 	switch f.shape {
-	case boolShape:
-		return appendBool(dst, v.Bool())
-	case unsignedShape:
-		return binary.AppendUvarint(dst, v.Uint())
-	case signedShape:
-		return binary.AppendVarint(dst, v.Int())
+	case boolShape, unsignedShape, signedShape, byteArrayShape:
+		return f.writePlain(dst, at)
 	case stringShape:
-		return append(appendCount(dst, v), v.String()...)
-	case byteArrayShape:
-		return append(dst, v.Bytes()...)
+		return appendCounted(dst, *(*string)(at))
 	case byteSliceShape:
-		return append(appendCount(dst, v), v.Bytes()...)
+		return appendCounted(dst, *(*[]byte)(at))
 	case arrayShape:
-		return f.writeItems(dst, v, union)
+		return f.item.writeItems(dst, at, f.length, union)
 	case sliceShape:
-		if f.item.shape == byteArrayShape {
-			return append(appendCount(dst, v), bytesOfArrays(v)...)
-		}
-		return f.writeItems(appendCount(dst, v), v, union)
+		list := (*slice)(at)
+		return f.item.writeItems(binary.AppendUvarint(dst, uint64(list.count)), list.first, list.count, union)
 	case pointerShape:
-		if dst = appendBool(dst, !v.IsNil()); v.IsNil() {
-			return dst
+		if target := *(*address)(at); target != nil {
+			return f.item.write(append(dst, 1), target, union)
 		}
-		return f.item.write(dst, v.Elem(), union)
+		return append(dst, 0)
 	case structShape:
-		return f.writeStruct(dst, v, union)
+		return f.writeStruct(dst, at, union)
 	default:
-		return union.Append(dst, v.Interface())
+		return union.Append(dst, reflect.NewAt(f.kind, at).Elem().Interface())
 	}
 }
 
-func (f *form) writeItems(dst []byte, list reflect.Value, union *Union) []byte {
-	for i := range list.Len() {
-		dst = f.item.write(dst, list.Index(i), union)
+func (l layout) writePlain(dst []byte, at address) []byte {
+	switch l.shape {
+	case byteArrayShape:
+		return append(dst, l.bytes(at, 1)...)
+	case signedShape:
+		return binary.AppendVarint(dst, l.signed(at))
+	default:
+		return binary.AppendUvarint(dst, l.unsigned(at))
+	}
+}
+
+// writeItems writes values of this form that lie end to end.
+func (f *form) writeItems(dst []byte, first address, count int, union *Union) []byte {
+	if f.shape == byteArrayShape {
+		return append(dst, f.bytes(first, count)...)
+	}
+	for i := range count {
+		dst = f.write(dst, f.nth(first, i), union)
 	}
 	return dst
 }
 
 // writeStruct leaves one byte for the size, and moves the fields up if it takes more.
-func (f *form) writeStruct(dst []byte, v reflect.Value, union *Union) []byte {
+func (f *form) writeStruct(dst []byte, at address, union *Union) []byte {
 	start := len(dst)
 	dst = append(dst, 0)
-	for _, field := range f.fields {
-		dst = field.write(dst, v.Field(field.index), union)
+	for i := range f.fields {
+		switch field := &f.fields[i]; {
+		case field.isPlain():
+			dst = field.writePlain(dst, field.in(at))
+		case field.isOptional() && *(*address)(field.in(at)) == nil: // each begins with its pointer
+			dst = append(dst, 0)
+		default:
+			dst = field.form.write(dst, field.in(at), union)
+		}
 	}
 	var size [binary.MaxVarintLen64]byte
 	width := binary.PutUvarint(size[:], uint64(len(dst)-start-1))
@@ -63,18 +75,6 @@ func (f *form) writeStruct(dst []byte, v reflect.Value, union *Union) []byte {
 	return dst
 }
 
-// bytesOfArrays returns the memory of a slice of byte arrays, such as a manifest's thousand keys.
-func bytesOfArrays(list reflect.Value) []byte {
-	return unsafe.Slice((*byte)(list.UnsafePointer()), list.Len()*list.Type().Elem().Len()) //nolint:gosec // they lie end to end
-}
-
-func appendCount(dst []byte, list reflect.Value) []byte {
-	return binary.AppendUvarint(dst, uint64(list.Len()))
-}
-
-func appendBool(dst []byte, set bool) []byte {
-	if set {
-		return append(dst, 1)
-	}
-	return append(dst, 0)
+func appendCounted[T string | []byte](dst []byte, data T) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(data))), data...)
 }
