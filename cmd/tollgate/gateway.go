@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/builder"
+	"github.com/tollgate-relay/tollgate/internal/base/heap"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/gateway"
@@ -68,7 +69,7 @@ func (c *gatewayRunCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w: stop what holds the port, or change --listen", err)
 	}
-	limitMemory()
+	heap.Limit()
 	logger.Info("serving", "address", listener.Addr().String(), "version", version())
 	return g.Serve(ctx, listener)
 }

@@ -4,10 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"os"
-	"runtime/debug"
 
 	"github.com/tollgate-relay/tollgate/internal/base/cores"
+	"github.com/tollgate-relay/tollgate/internal/base/heap"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/relay"
 	"github.com/tollgate-relay/tollgate/internal/web"
@@ -26,7 +25,8 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	if err := web.CheckFileLimit(); err != nil {
 		return err
 	}
-	limitMemory()
+	heap.PreferHugePages()
+	heap.Limit()
 	cores.Claim(setup.RelaysOnMachine())
 	log := serverLog(c.LogLevel)
 	for {
@@ -38,12 +38,5 @@ func (c *relayCmd) Run(ctx context.Context) error {
 		if setup, err = config.LoadSetup(c.Config); err != nil {
 			return err
 		}
-	}
-}
-
-// limitMemory has the collector work harder as a relay nears 512 MB, unless GOMEMLIMIT sets another limit.
-func limitMemory() {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(400 << 20)
 	}
 }

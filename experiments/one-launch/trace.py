@@ -50,7 +50,7 @@ def before(place: str, *code: str) -> tuple[str, str]:
 
 TRACE, JOB, BID, PUT = "trace.BlockHash", "job.Bid.Rank.BlockHash", "bid.Rank.BlockHash", "put.entry.Bid.Rank.BlockHash"
 EDITS = {
-    "cmd/tollgate/relay.go": [before("limitMemory()\n\tcores", "trial.Self = int(setup.Self.ID)\n")],
+    "cmd/tollgate/relay.go": [before("heap.Limit()\n\tcores", "trial.Self = int(setup.Self.ID)\n")],
     "internal/lab/load/bidding.go": [
         before("a.asked.Store(true)\n\t\tswitch", mark("make0", "bid.Trace.BlockHash", "a.relay+1"), "defer ", mark("make1", "bid.Trace.BlockHash", "a.relay+1"))],
     "internal/ingest/validation/validation.go": [

@@ -1,0 +1,39 @@
+package heap
+
+import (
+	"fmt"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// flagsAt returns the kernel's flags for the mapping that has an address.
+func flagsAt(t *testing.T, address uintptr) []string {
+	t.Helper()
+	maps, err := os.ReadFile("/proc/self/smaps")
+	require.NoError(t, err)
+	inside := false
+	for line := range strings.Lines(string(maps)) {
+		var from, to uintptr
+		if _, err := fmt.Sscanf(line, "%x-%x", &from, &to); err == nil {
+			inside = from <= address && address < to
+		} else if inside && strings.HasPrefix(line, "VmFlags:") {
+			return strings.Fields(line)
+		}
+	}
+	return nil
+}
+
+var kept []byte
+
+func TestLaterObjectsMayHaveHugePages(t *testing.T) {
+	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
+		t.Skip("this kernel has none")
+	}
+	PreferHugePages()
+	kept = make([]byte, 32<<20)
+	require.Contains(t, flagsAt(t, reflect.ValueOf(&kept[len(kept)/2]).Pointer()), "hg")
+}
