@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"runtime"
 	"strings"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -29,11 +31,26 @@ func flagsAt(t *testing.T, address uintptr) []string {
 
 var kept []byte
 
-func TestLaterObjectsMayHaveHugePages(t *testing.T) {
+func peakBytes(t *testing.T) uint64 {
+	t.Helper()
+	self, err := procfs.Self()
+	require.NoError(t, err)
+	status, err := self.NewStatus()
+	require.NoError(t, err)
+	return status.VmHWM
+}
+
+func TestLaterObjectsMayHaveHugePagesAndAskingTakesNoMemory(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
 		t.Skip("this kernel has none")
 	}
+	kept = make([]byte, 16<<20) // so that the heap ends in pages that have been used
+	kept = nil
+	runtime.GC()
+	before := peakBytes(t)
 	PreferHugePages()
+	require.Less(t, peakBytes(t)-before, uint64(hugeBytes/4))
+
 	kept = make([]byte, 32<<20)
 	require.Contains(t, flagsAt(t, reflect.ValueOf(&kept[len(kept)/2]).Pointer()), "hg")
 }
