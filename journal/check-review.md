@@ -1030,3 +1030,9 @@ These await a second reader. No mutant was dropped, and no rule proved redundant
 
 - `TestASlotSellsOnFullCoresOrInterfacesAndTheNextIsAsFastAsEver` has lost its S10 mark, and `sellUnder` no longer folds `available` violations into its result. Limits, workloads and seeds are unchanged.
 - S10's mark is now on the new `TestASlotSellsThoughOneBidFillsAnInterfaceForLong`.
+
+## Awaiting a second reader: riskiest first
+
+- `TestYieldHoldsCopiesBack` is deleted with the machine's `Yield`: audits no longer wait.
+- `TestABurstOfBidsStopsARefillWithinARoundTrip` had last copies, which must no longer stop. With the same sizes and limits it is now `TestABurstStopsTheCopiesOfBidsAtNoRiskWithinARoundTrip`.
+- Two tests of `repairer` that pause a refill of last copies to set their scene now call `MakeWay` in place of `Yield`.

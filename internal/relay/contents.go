@@ -49,7 +49,7 @@ func (r *Relay) contentsOf(block []byte, bid *auction.Bid) contents {
 func (r *Relay) makeWayForBlock() {
 	pause := min(auction.DeliveryTime, r.network.SlotDuration/12)
 	r.registry.Yield(pause)
-	go r.repairer.Yield(pause)
+	r.repairer.MakeWay(pause)
 }
 
 // prepared has the contents of the latest blocks, newest first. The zero value is empty.

@@ -38,6 +38,8 @@ type page struct {
 	sealed bool
 	// left is how many bids the last look found short of copies.
 	left int
+	// risk is the worst among them.
+	risk Risk
 	// copied is how many copies have been reported since. It only informs operators.
 	copied int
 	// failures counts the copies that have timed out, and fruitless the tries since one restored a bid.
@@ -88,7 +90,7 @@ func (m *Machine) auditWake() (at time.Duration, ok bool) {
 	default:
 		at = m.restUntil
 	}
-	return max(at, m.yieldUntil), true
+	return at, true
 }
 
 func (m *Machine) advance(now time.Duration) {
@@ -122,9 +124,14 @@ func (m *Machine) takePage() page {
 	return next
 }
 
-// nextRetry returns the place of the first page that is not stuck, or else of the first.
-func (m *Machine) nextRetry() int {
-	return max(0, slices.IndexFunc(m.setAside, func(p page) bool { return !p.isStuck() }))
+// nextRetry returns the place of the first of the riskiest pages that are not stuck, or else of the first.
+func (m *Machine) nextRetry() (at int) {
+	for i, p := range m.setAside {
+		if best := m.setAside[at]; !p.isStuck() && (best.isStuck() || p.claim() > best.claim()) {
+			at = i
+		}
+	}
+	return at
 }
 
 func (m *Machine) putAside(now time.Duration) {
@@ -206,16 +213,23 @@ func (m *Machine) decide(now time.Duration) {
 		a.fruitless = 0
 	}
 	a.short, a.left, a.copies, a.copied, a.inventories = short, len(short), 0, 0, nil
+	if a.risk = Short; len(orders) > 0 {
+		a.risk = orders[0].Risk
+	}
+	elsewhere := m.riskElsewhere(census)
 	switch {
 	case len(short) == 0 && !unlisted:
 		m.prove(a.slots, census)
 		m.audit, m.restUntil = nil, now+auditInterval
-	case firstLook && newest > m.closed:
+	case firstLook && newest > m.closed && a.risk == Short:
 		m.restUntil = now + settleTime
 	case len(orders) == 0:
 		a.fruitless = stuckAfter
 		m.putAside(now)
+	case a.risk < elsewhere:
+		m.putAside(now)
 	default:
+		orders = slices.DeleteFunc(orders, func(o copyOrder) bool { return o.Risk < elsewhere })
 		// The bids that filled the last try's flights go last.
 		a.orders = rotated(orders, a.failures*maxOrdersInFlight)
 	}

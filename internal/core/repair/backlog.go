@@ -32,9 +32,17 @@ func (b *backlog) removeWithin(slots Span) {
 	})
 }
 
+// takeNewest joins the stretches that touch and fit one page, since each page costs some round trips.
 func (b *backlog) takeNewest() stretch {
 	last := len(b.stretches) - 1
 	newest := b.stretches[last]
+	for ; last > 0; last-- {
+		next := b.stretches[last-1]
+		if next.slots.Last+1 != newest.slots.First || next.copies+newest.copies > pageCopies {
+			break
+		}
+		newest = stretch{newest.slots.hull(next.slots), newest.copies + next.copies}
+	}
 	b.stretches, b.copies = b.stretches[:last], b.copies-newest.copies
 	return newest
 }

@@ -19,6 +19,8 @@ type census struct {
 	holders map[auction.Ref][]roster.RelayID
 	// doubtful have copies that they cannot read or are about to delete, which are tried if there is no other.
 	doubtful map[auction.Ref][]roster.RelayID
+	// lost counts the voters that are silent or refilling.
+	lost int
 }
 
 func newCensus(members *roster.Roster, inventories map[roster.RelayID]*Inventory, slots Span) *census {
@@ -37,6 +39,11 @@ func newCensus(members *roster.Roster, inventories map[roster.RelayID]*Inventory
 			} else {
 				c.doubtful[ref] = append(c.doubtful[ref], id)
 			}
+		}
+	}
+	for _, id := range members.AllVoters() {
+		if c.isLost(id) {
+			c.lost++
 		}
 	}
 	slices.SortStableFunc(c.refs, func(a, b auction.Ref) int { return cmp.Compare(b.Slot, a.Slot) })
@@ -103,18 +110,24 @@ func (c *census) plan(ref auction.Ref, auditor roster.RelayID, failures uint64) 
 	return routes
 }
 
-// orders plans the copies of some bids, and groups them by slot and route.
+// orders plans the copies of some bids, and groups them by slot, route and risk. Only a bid's next copy has its full risk.
 func (c *census) orders(refs []auction.Ref, auditor roster.RelayID, failures uint64) (orders []copyOrder) {
-	latest := map[route]int{}
+	type group struct {
+		route
+		risk Risk
+	}
+	latest := map[group]int{}
 	for _, ref := range refs {
-		for _, r := range c.plan(ref, auditor, failures) {
-			at, begun := latest[r]
+		for made, r := range c.plan(ref, auditor, failures) {
+			g := group{r, c.risk(ref, made)}
+			at, begun := latest[g]
 			if !begun || orders[at].Refs[0].Slot != ref.Slot || len(orders[at].Refs) == MaxOrdered {
-				at, latest[r], orders = len(orders), len(orders), append(orders, copyOrder{Order: Order{From: r.from}, to: r.to})
+				at, latest[g], orders = len(orders), len(orders), append(orders, copyOrder{Order: Order{From: r.from, Risk: g.risk}, to: r.to})
 			}
 			orders[at].Refs = append(orders[at].Refs, ref)
 		}
 	}
+	slices.SortStableFunc(orders, func(a, b copyOrder) int { return cmp.Compare(b.Risk, a.Risk) })
 	return orders
 }
 

@@ -70,6 +70,7 @@ type Inventory struct {
 type Order struct {
 	Refs []auction.Ref
 	From roster.RelayID
+	Risk Risk
 }
 
 // Stored tells an auditor that its sender has synced at least one bid of an order, and will fetch no more of it.

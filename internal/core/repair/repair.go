@@ -81,12 +81,11 @@ type Machine struct {
 	// unassigned are the slots whose auditor has not been heard from since they closed.
 	unassigned []closedSlot
 
-	due        spans
-	backlog    backlog
-	audit      *audit // nil between audits
-	round      uint64
-	restUntil  time.Duration // no audit starts or resumes before this
-	yieldUntil time.Duration
+	due       spans
+	backlog   backlog
+	audit     *audit // nil between audits
+	round     uint64
+	restUntil time.Duration // no audit starts or resumes before this
 	// setAside are the pages that have yet to be finished, in the order in which they are tried again.
 	setAside []page
 	retryAt  time.Duration
@@ -134,7 +133,7 @@ func New(now time.Duration, config Config) *Machine {
 	if config.Mark == markOf(m.home, m.oldest) && m.wholeFrom != Refilling {
 		m.mark, m.resumed = config.Mark, true
 	}
-	m.restUntil, m.yieldUntil, m.retryAt = now, now, now
+	m.restUntil, m.retryAt = now, now
 	if m.votes() {
 		m.past = config.Past
 	}
@@ -249,9 +248,6 @@ func (m *Machine) Expired(before auction.Slot) {
 	}
 }
 
-// Yield holds this voter's audits back until a time, to leave the network to a burst of bids.
-func (m *Machine) Yield(until time.Duration) { m.yieldUntil = max(m.yieldUntil, until) }
-
 // Listed completes a List.
 func (m *Machine) Listed(now time.Duration, auditor roster.RelayID, inventory *Inventory) {
 	inventory.WholeFrom = max(inventory.WholeFrom, m.wholeFrom)
@@ -281,7 +277,7 @@ func (m *Machine) Receive(now time.Duration, from roster.RelayID, msg Message) {
 		m.send(now, from, Message{Polled: m.polled(*msg.Poll)})
 	case msg.Query != nil:
 		m.effects.Lists = append(m.effects.Lists, List{from, *msg.Query})
-	case msg.Order != nil && msg.Order.From != m.self && len(msg.Order.Refs) > 0 && len(msg.Order.Refs) <= MaxOrdered:
+	case msg.Order != nil && msg.Order.From != m.self && len(msg.Order.Refs) > 0 && len(msg.Order.Refs) <= MaxOrdered && msg.Order.Risk <= LastCopy:
 		m.effects.Copies = append(m.effects.Copies, Copy{from, *msg.Order})
 	case msg.Stored != nil:
 		m.takeStored(now, from, msg.Stored)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -183,15 +184,23 @@ func TestExpiredBidsAreNotBroughtBack(t *testing.T) {
 	assert.Equal(t, []sent{{auditor: 0, to: 1, ref: kept}}, n.sent)
 }
 
-func TestYieldHoldsCopiesBack(t *testing.T) {
-	n := newNetwork(t, 1, 1, 1, 1)
-	n.addSavedBids(30)
-	n.wipe(0)
-	n.voters[0].machine.Yield(n.now + 5*time.Second)
-	n.run(5 * time.Second)
-	assert.Empty(t, n.sent)
+func TestEveryLastCopyIsRepairedBeforeThePagesOfOtherBids(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1, 1, 1, 1)
+	var last []auction.Ref
+	for slot := range auction.Slot(300) {
+		if n.addBid(slot, 1, 2, 3); slot%50 == 0 {
+			last = append(last, n.addBid(slot, 0, 1, 2))
+		}
+	}
+	n.voters[0].machine = nil
+	n.run(repair.GoneAfter / 2)
+	n.wipe(1)
 	n.settle()
 	n.requireSafe()
+	for _, ref := range last {
+		ahead := slices.IndexFunc(n.sent, func(s sent) bool { return s.ref == ref })
+		assert.Less(t, ahead, len(last)+40, "only those of the last page may travel beside them")
+	}
 }
 
 func TestARunReplaysFromItsSeed(t *testing.T) {

@@ -18,6 +18,14 @@ var repairMutants = []mutant{
 		"unsafe[first] = unsafe[first] || !c.isSafe(ref)", "",
 	},
 	{
+		"a page waits for one that may be riskier", Kept, "repair/risk.go",
+		"worst = c.worstRisk()", "",
+	},
+	{
+		"a lost disk puts bids at risk", Kept, "repair/census.go",
+		"c.lost++", "",
+	},
+	{
 		"a restart keeps a voter's say in moves", Progress, "repair/progress.go",
 		"Resumed: m.resumed,", "",
 	},

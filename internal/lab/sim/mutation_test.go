@@ -161,6 +161,8 @@ var stories = map[string]string{
 	"repair starts again under another roster":                 "TestALateReviewForgetsNoLeaver",
 	"a former roster is kept until repair is whole":            "TestALateReviewForgetsNoLeaver",
 	"repair hears that a leaver is given up":                   "TestTheNextChangeGoesAheadOnceALeaverIsGivenUp",
+	"a page waits for one that may be riskier":                 "TestTheLastCopyOfAnOldBidIsRepairedFirst",
+	"a lost disk puts bids at risk":                            "TestTheLastCopyOfAnOldBidIsRepairedFirst",
 	"a proof names each relay's digest":                        "TestNoProofHidesALoss",
 	"a range that matches no proof is listed":                  "TestNoProofHidesALoss",
 	"a proof names the voters":                                 "TestAProofOfOneRosterDoesNotServeTheNext",

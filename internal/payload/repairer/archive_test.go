@@ -76,7 +76,7 @@ func TestWipesLoseNoBidThatWaitsForTheArchive(t *testing.T) {
 		for _, id := range c.roster.AllVoters() {
 			time.Sleep(5 * time.Second)
 			c.start(id, vfs.NewMem())
-			c.relays[id].Yield(time.Second) // retention comes before the refill
+			c.relays[id].MakeWay(time.Second) // retention comes before the refill
 			c.relays[id].retain(t, shelf)
 			c.settle()
 			c.requireTwoCopies()

@@ -41,7 +41,7 @@ type fetcher struct {
 	queued wait.Signal
 	memory *semaphore.Weighted
 	pace   *rate.Limiter
-	floor  floor
+	floors [risks]floor
 	// lastSize is that of the latest parcel, and fetched of all that have been stored.
 	lastSize atomic.Int64
 	fetched  atomic.Uint64
@@ -64,9 +64,10 @@ type job struct {
 type jobKey struct {
 	from  roster.RelayID
 	first auction.Ref
+	risk  repair.Risk
 }
 
-func (j *job) key() jobKey { return jobKey{j.From, j.Refs[0]} }
+func (j *job) key() jobKey { return jobKey{j.From, j.Refs[0], j.Risk} }
 
 func newFetcher(r *Repairer, bytesPerSecond int64) *fetcher {
 	f := &fetcher{
@@ -103,34 +104,49 @@ func (f *fetcher) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { f.reportLoop(ctx) })
-	ended := make(chan struct{}, maxFetches)
-	for running := 0; ; {
+	ended := make(chan repair.Risk, int(risks)*maxFetches)
+	for running := (perRisk{}); ; {
 		fit := min(float64(f.pace.Limit())*fetchAhead.Seconds(), parcelMemory/2) / float64(f.lastSize.Load())
-		for _, j := range f.takeNewest(min(minFetches+int(fit), maxFetches) - running) {
-			running++
+		for _, j := range f.takeRiskiest(min(minFetches+int(fit), maxFetches), &running) {
 			workers.Go(func() {
 				held, err := f.fetch(ctx, j)
 				f.finish(j, held, err)
-				ended <- struct{}{}
+				ended <- j.Risk
 			})
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-ended:
-			running--
+		case risk := <-ended:
+			running[risk]--
 		case <-f.queued:
 			wait.For(ctx, gatherTime)
 		}
 	}
 }
 
-func (f *fetcher) takeNewest(most int) (taken []*job) {
+// perRisk counts jobs.
+type perRisk [risks]int
+
+// takeRiskiest starts the jobs that have room, the newest first among equals. Those of a lower risk take none of it.
+func (f *fetcher) takeRiskiest(room int, running *perRisk) (taken []*job) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	slices.SortStableFunc(f.queue, func(a, b *job) int { return cmp.Compare(b.Refs[0].Slot, a.Refs[0].Slot) })
-	n := min(max(most, 0), len(f.queue))
-	taken, f.queue = slices.Clone(f.queue[:n]), slices.Delete(f.queue, 0, n)
+	slices.SortStableFunc(f.queue, func(a, b *job) int {
+		return cmp.Or(cmp.Compare(b.Risk, a.Risk), cmp.Compare(b.Refs[0].Slot, a.Refs[0].Slot))
+	})
+	for _, j := range f.queue {
+		ahead := 0
+		for _, jobs := range running[j.Risk:] {
+			ahead += jobs
+		}
+		if ahead >= room {
+			break
+		}
+		running[j.Risk]++
+		taken = append(taken, j)
+	}
+	f.queue = slices.Delete(f.queue, 0, len(taken))
 	return taken
 }
 
@@ -183,12 +199,12 @@ func (f *fetcher) fetch(ctx context.Context, j *job) (held int, err error) {
 	if len(refs) == 0 {
 		return len(j.Refs), nil
 	}
-	data, err := f.download(ctx, j.From, refs)
+	data, err := f.download(ctx, j.From, refs, j.Risk)
 	defer f.memory.Release(int64(len(data)))
 	if err != nil {
 		return 0, err
 	}
-	f.r.AwaitTurn(ctx)
+	f.r.awaitTurn(ctx, j.Risk)
 	defer f.r.cores.take()()
 	copies, err := unwrap(data)
 	if err != nil || slices.ContainsFunc(copies, func(c store.Copy) bool { return !slices.Contains(refs, c.Bid.Ref()) }) {
@@ -201,7 +217,7 @@ func (f *fetcher) fetch(ctx context.Context, j *job) (held int, err error) {
 }
 
 // download has claimed the memory of what it returns, even with an error.
-func (f *fetcher) download(ctx context.Context, holder roster.RelayID, refs []auction.Ref) (data []byte, err error) {
+func (f *fetcher) download(ctx context.Context, holder roster.RelayID, refs []auction.Ref, risk repair.Risk) (data []byte, err error) {
 	key, parts := parcelKey{holder, rand.Uint64()}, make(chan *part, 2*maxAsked) // with room for late notes of Soon
 	f.mu.Lock()
 	f.awaited[key] = parts
@@ -209,7 +225,7 @@ func (f *fetcher) download(ctx context.Context, holder roster.RelayID, refs []au
 	hasFloor := false
 	defer func() {
 		if hasFloor {
-			f.floor.leave()
+			f.floors[risk].leave()
 		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -221,12 +237,12 @@ func (f *fetcher) download(ctx context.Context, holder roster.RelayID, refs []au
 			if asked == 0 {
 				size = min(int(f.lastSize.Load()), partSize)
 			} else if !hasFloor { // without it, a part now and then keeps the parcel on offer
-				hasFloor = f.floor.take(ctx, holder, parcelLife/3)
+				hasFloor = f.floors[risk].take(ctx, holder, parcelLife/3)
 			}
-			if err := f.awaitLink(ctx, size); err != nil {
+			if err := f.awaitLink(ctx, size, risk); err != nil {
 				return data, err
 			}
-			f.r.send(holder, message{Ask: &ask{Parcel: key.id, Part: uint32(asked), Refs: refs}})
+			f.r.send(holder, message{Ask: &ask{Parcel: key.id, Part: uint32(asked), Refs: refs, Risk: risk}})
 			asked, refs = asked+1, nil
 			continue
 		}
@@ -250,9 +266,9 @@ func (f *fetcher) download(ctx context.Context, holder roster.RelayID, refs []au
 }
 
 // awaitLink takes its place in the pace again after a burst, or all who had waited would ask at once.
-func (f *fetcher) awaitLink(ctx context.Context, bytes int) error {
+func (f *fetcher) awaitLink(ctx context.Context, bytes int, risk repair.Risk) error {
 	for {
-		if err := f.pace.WaitN(ctx, bytes); err != nil || !f.r.AwaitTurn(ctx) {
+		if err := f.pace.WaitN(ctx, bytes); err != nil || !f.r.awaitTurn(ctx, risk) {
 			return err
 		}
 	}

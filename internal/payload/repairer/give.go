@@ -1,6 +1,7 @@
 package repairer
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -27,7 +28,7 @@ const (
 // them all within its own link. The excess would wait in the transport, ahead of builders' read-backs.
 type giver struct {
 	r      *Repairer
-	wanted chan *offered
+	wanted [risks]chan *offered
 	ready  wait.Signal
 	memory *semaphore.Weighted
 	pace   *rate.Limiter
@@ -42,6 +43,7 @@ type giver struct {
 type offered struct {
 	parcelKey
 	refs []auction.Ref
+	risk repair.Risk
 	// life ends when it is dropped.
 	life   context.Context
 	end    func()
@@ -54,25 +56,29 @@ type offered struct {
 }
 
 func newGiver(r *Repairer, bytesPerSecond int64) *giver {
-	return &giver{
-		r: r, wanted: make(chan *offered, maxOffers), ready: wait.NewSignal(), memory: semaphore.NewWeighted(parcelMemory),
+	g := &giver{
+		r: r, ready: wait.NewSignal(), memory: semaphore.NewWeighted(parcelMemory),
 		pace: newPace(bytesPerSecond), offers: map[parcelKey]*offered{},
 	}
+	for risk := range risks {
+		g.wanted[risk] = make(chan *offered, maxOffers)
+	}
+	return g
 }
 
 func (g *giver) take(from roster.RelayID, a *ask) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	key := parcelKey{from, a.Parcel}
-	if g.offers[key] == nil && a.Part == 0 && len(a.Refs) > 0 && len(a.Refs) <= repair.MaxOrdered && len(g.offers) < maxOffers {
-		o := &offered{parcelKey: key, refs: a.Refs}
+	if g.offers[key] == nil && a.Part == 0 && len(a.Refs) > 0 && len(a.Refs) <= repair.MaxOrdered && a.Risk < risks && len(g.offers) < maxOffers {
+		o := &offered{parcelKey: key, refs: a.Refs, risk: a.Risk}
 		o.life, o.end = context.WithCancel(context.Background())
 		o.expiry = time.AfterFunc(parcelLife, func() {
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			g.drop(o)
 		})
-		if g.offers[key] = o; !offer(g.wanted, o) {
+		if g.offers[key] = o; !offer(g.wanted[o.risk], o) {
 			g.drop(o)
 		}
 	}
@@ -85,24 +91,37 @@ func (g *giver) take(from roster.RelayID, a *ask) {
 func (g *giver) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	for range wrappers {
-		workers.Go(func() { serve(ctx, g.wanted, func(o *offered) { g.wrap(ctx, o) }) })
+	for _, wanted := range g.wanted {
+		for range wrappers {
+			workers.Go(func() { serve(ctx, wanted, func(o *offered) { g.wrap(ctx, o) }) })
+		}
 	}
 	workers.Go(func() {
 		for range wait.Every(ctx, partPatience/3) {
 			g.reassure()
 		}
 	})
-	for ctx.Err() == nil {
-		if to, p := g.nextPart(); p != nil {
-			_ = g.pace.WaitN(ctx, len(p.Data)) // fails only as ctx ends
-			g.r.AwaitTurn(ctx)
+	for paid := 0; ctx.Err() == nil; {
+		g.r.awaitTurn(ctx, repair.LastCopy)
+		var turn <-chan time.Time
+		least := repair.Short
+		if left := g.r.untilTurn(least); left > 0 {
+			least, turn = repair.TwoCopies, time.After(left)
+		}
+		// A part is chosen again once the link has room for it, as a burst or a riskier one may have come meanwhile.
+		if to, p, owed := g.nextPart(least, paid); p != nil {
 			g.r.send(to, message{Part: p})
+			paid -= len(p.Data)
+			continue
+		} else if owed > 0 {
+			_ = g.pace.WaitN(ctx, owed) // fails only as ctx ends
+			paid += owed
 			continue
 		}
 		select {
 		case <-ctx.Done():
 		case <-g.ready:
+		case <-turn:
 		}
 	}
 }
@@ -112,7 +131,7 @@ func (g *giver) wrap(ctx context.Context, o *offered) {
 	var ok bool
 	var data []byte
 	g.r.step(func(m *repair.Machine, _ time.Duration) { ok = m.Serves(o.peer) })
-	g.r.AwaitTurn(o.life)
+	g.r.awaitTurn(o.life, o.risk)
 	if ok = ok && o.life.Err() == nil; ok {
 		giveBack := g.r.cores.take()
 		data = wrap(g.r.config.Store.Export(o.refs))
@@ -130,26 +149,30 @@ func (g *giver) wrap(ctx context.Context, o *offered) {
 	}
 }
 
-// nextPart returns a part that has been asked for, of the newest slot, or nil.
-func (g *giver) nextPart() (to roster.RelayID, p *part) {
+// nextPart returns a part that has been asked for, of the riskiest bids and then the newest.
+// If that has more bytes than have been paid for, it returns only how many.
+func (g *giver) nextPart(least repair.Risk, paid int) (to roster.RelayID, p *part, owed int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	var first *offered
 	for _, o := range g.offers {
-		if o.unsent > 0 && len(o.asked) > 0 && (first == nil || o.refs[0].Slot > first.refs[0].Slot) {
+		if o.unsent > 0 && len(o.asked) > 0 && o.risk >= least && (first == nil || cmp.Or(cmp.Compare(o.risk, first.risk), cmp.Compare(o.refs[0].Slot, first.refs[0].Slot)) > 0) {
 			first = o
 		}
 	}
 	if first == nil {
-		return 0, nil
+		return 0, nil, 0
 	}
 	n := first.asked[0]
 	p = &part{Parcel: first.id, Part: n, Size: uint32(len(first.data)), Data: partOf(first.data, n)}
+	if len(p.Data) > paid {
+		return 0, nil, len(p.Data) - paid
+	}
 	first.asked, first.unsent, g.moved = first.asked[1:], first.unsent-1, true
 	if first.expiry.Reset(parcelLife); first.unsent == 0 {
 		g.drop(first)
 	}
-	return first.peer, p
+	return first.peer, p, 0
 }
 
 // reassure sends an empty part to each voter that waits, lest it take this relay for dead.

@@ -40,6 +40,7 @@ type ask struct {
 	Part   uint32
 	// Refs says what the parcel is to have, with the ask for part 0.
 	Refs []auction.Ref
+	Risk repair.Risk
 }
 
 // part answers an ask. A Size of zero says that the holder can read none of the bids.

@@ -28,10 +28,10 @@ func (r *Repairer) read(query repair.Query) (*repair.Inventory, error) {
 func (r *Repairer) list(request repair.List) {
 	defer r.listing.Delete(request)
 	doubtful := r.config.MayBePutBack != nil && r.config.MayBePutBack()
-	if doubtful && time.Since(r.start) < verdictPatience {
+	disk := r.config.Store
+	if doubtful && disk.WholeFrom() != repair.Refilling && time.Since(r.start) < verdictPatience {
 		return // the auditor asks again
 	}
-	disk := r.config.Store
 	inventory, err := r.read(request.Query)
 	inventory.Round, inventory.Writable = request.Round, disk.Writable()
 	if from := disk.VouchesFrom(); from > 0 {

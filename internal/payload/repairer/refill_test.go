@@ -88,8 +88,8 @@ func TestHoldersThatCatchUpTogetherKeepTheFetchersQueueShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := refillingFromTwo(t, 40_000_000, 4, 4_000_000)
 		time.Sleep(1500 * time.Millisecond)
-		c.relays[1].Yield(2 * time.Second)
-		c.relays[2].Yield(2 * time.Second)
+		c.relays[1].MakeWay(2 * time.Second)
+		c.relays[2].MakeWay(2 * time.Second)
 		c.settle()
 		c.requireTwoCopies()
 		assert.Less(t, c.in[0].longestWait(), 100*time.Millisecond, "which is four parts")
@@ -134,9 +134,9 @@ func TestAParcelWaitsForACoreAtEachEndButNotForEver(t *testing.T) {
 	})
 }
 
-func TestABurstOfBidsStopsARefillWithinARoundTrip(t *testing.T) {
+func TestABurstStopsTheCopiesOfBidsAtNoRiskWithinARoundTrip(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := refilling(t)
+		c := shortOfCopies(t)
 		time.Sleep(2 * time.Second)
 		for _, r := range c.relays {
 			r.Yield(4 * time.Second)

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -60,8 +59,7 @@ type Repairer struct {
 	// listing has the queries in lists, and the one being answered.
 	listing sync.Map
 	wake    wait.Signal
-	// yieldUntil counts from start.
-	yieldUntil atomic.Int64
+	turns   turns
 
 	// recording keeps an older WholeFrom from being written over a newer one.
 	recording sync.Mutex
@@ -174,28 +172,6 @@ func (r *Repairer) noteLosses(m *repair.Machine) {
 		m.Damaged(repair.Span{First: first, Last: last})
 	}
 	m.Expired(r.config.Store.VouchesFrom())
-}
-
-// Yield holds this relay's audits and copies back for a while. It is cheap, and never blocks for long.
-func (r *Repairer) Yield(pause time.Duration) {
-	until := time.Since(r.start) + pause
-	r.yieldUntil.Store(max(r.yieldUntil.Load(), int64(until)))
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.machine.Yield(until)
-}
-
-// AwaitTurn returns once no burst of bids is on or expected, or ctx ends.
-func (r *Repairer) AwaitTurn(ctx context.Context) (waited bool) {
-	for ; ; waited = true {
-		left := time.Duration(r.yieldUntil.Load()) - time.Since(r.start)
-		if r.config.UntilLull != nil {
-			left = max(left, r.config.UntilLull())
-		}
-		if left <= 0 || !wait.For(ctx, left) {
-			return waited
-		}
-	}
 }
 
 // Run repairs until ctx ends. It may be called once.
