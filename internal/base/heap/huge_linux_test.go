@@ -44,12 +44,13 @@ func TestLaterObjectsMayHaveHugePagesAndAskingTakesNoMemory(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
 		t.Skip("this kernel has none")
 	}
+	runtime.GC()                // its workers start now, and not above the next object
 	kept = make([]byte, 16<<20) // so that the heap ends in pages that have been used
 	kept = nil
 	runtime.GC()
 	before := peakBytes(t)
 	PreferHugePages()
-	require.Less(t, peakBytes(t)-before, uint64(hugeBytes/4))
+	require.Less(t, peakBytes(t), before+hugeBytes/4)
 
 	kept = make([]byte, 32<<20)
 	require.Contains(t, flagsAt(t, reflect.ValueOf(&kept[len(kept)/2]).Pointer()), "hg")
