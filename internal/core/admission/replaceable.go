@@ -80,7 +80,7 @@ func (a *Admission) contender(q *queue) (best *waiting) {
 	best, q.urgent = a.firmContender(q), false
 	if best == nil {
 		q.firmSince = host.Forever
-	} else if q.firmSince = min(q.firmSince, a.Now); a.Now-q.firmSince >= floorPatience && len(a.config.Window.Lanes(q.key)) > 0 {
+	} else if q.firmSince = min(q.firmSince, a.Now); a.Now-q.firmSince >= floorPatience && a.config.Window.Lanes(q.key).Any() {
 		q.urgent = true
 	}
 	if len(q.replaceable) == 0 {

@@ -46,7 +46,7 @@ func (k *Keeper) withdrawOverdue() {
 		patience += Patience / 2
 	}
 	for _, parent := range k.window.Parents() {
-		for _, lane := range parent.Lanes {
+		for _, lane := range parent.Lanes.Live() {
 			top := lane.Top()
 			if !top.Pledged || top.IsCut() || k.isOver(top.Key.Slot) && !k.Self.Voter || k.isSuperseded(top) {
 				continue

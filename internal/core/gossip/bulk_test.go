@@ -22,7 +22,7 @@ func TestTheLanesOfManyBuildersDoNotTravelAsBulk(t *testing.T) {
 			bid.Rank.Builder, bid.Sequence, bid.Header = auction.PublicKey{1 + builder}, 1, make([]byte, headerBytes)
 			r.Merge(bid, 0, nil)
 		}
-		steps = r.laneSteps(new(message.Pull), register.AllSteps)
+		steps = r.describe(new(message.Pull), 1, register.AllSteps).Steps
 	})
 	require.Len(t, steps, builders)
 	size := 0

@@ -29,14 +29,17 @@ func (g *Gossip) depthFor(peer roster.RelayID) register.Depth {
 }
 
 // NewPull describes what this relay has.
-func (g *Gossip) NewPull(depth register.Depth) *message.Pull {
+func (g *Gossip) NewPull(depth register.Depth) *message.Pull { return g.newPull(depth, lanesHeard{}) }
+
+func (g *Gossip) newPull(depth register.Depth, heard lanesHeard) *message.Pull {
 	auctions := g.window.Auctions()
 	pull := &message.Pull{
 		Asked: g.host.Stamp(), TipVersions: g.tips.Versions(), Auctions: make([]message.Known, len(auctions)),
 		Depth: depth, Unproved: g.Visibility.Unsettled(), Lacks: g.Visibility.Lacks(maxLacks),
 	}
 	pull.Recovering = g.host.Self.Voter && g.parts.VouchesFrom() > g.window.Oldest()
-	pull.Notices, pull.Lanes = g.host.Notices.Known(g.host.Self.ID), g.knownLanes()
+	pull.Notices = g.host.Notices.Known(g.host.Self.ID)
+	g.nameLanes(pull, heard)
 	for i, a := range auctions {
 		pull.Auctions[i] = message.Known{Key: a.Key, Opened: a.IsOpen(), Register: a.Register.Summarize(depth)}
 	}
@@ -148,7 +151,7 @@ func (g *Gossip) describe(pull *message.Pull, to roster.RelayID, depth register.
 			state.Steps = append(state.Steps, g.describeStep(step))
 		}
 	}
-	state.Steps = append(state.Steps, g.laneSteps(pull, depth)...)
+	g.describeLanes(pull, depth, state)
 	return state
 }
 
@@ -164,7 +167,7 @@ func (g *Gossip) describeStep(step register.Step) message.Stored {
 // OnStored merges a step that a peer has sent.
 func (g *Gossip) OnStored(m *message.Stored) {
 	if m.Bid.IsCut() {
-		g.MergeCut(new(m.Bid), m.VisibleAt)
+		g.mergeLooseCut(m)
 	} else {
 		g.Merge(&m.Bid, m.VisibleAt, m.Holders)
 	}
@@ -178,6 +181,7 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 	}
 	complete := g.mergeNotices(from, state.Notices)
 	g.mergeState(from.Peer, state)
+	g.heardLanes(from.Peer, state)
 
 	// Only now, with the whole reply merged, is this relay as fresh as the sender.
 	unknown := g.mergeNamed(state.Named...)
@@ -228,6 +232,9 @@ func (g *Gossip) mergeNamed(steps ...register.StepName) (unknown bool) {
 func (g *Gossip) mergeState(from roster.RelayID, state *message.State) {
 	for _, tip := range state.Tips {
 		g.tips.Merge(tip, g.host.Wall)
+	}
+	for i := range state.Cuts {
+		g.MergeCuts(&state.Cuts[i])
 	}
 	for i := range state.Steps {
 		g.OnStored(&state.Steps[i])

@@ -57,6 +57,7 @@ type Gossip struct {
 	freshness  *freshness.Table
 	tips       *tips.Table
 	following
+	laneGossip
 	informed
 
 	// keys saves an allocation for each bid.
@@ -82,8 +83,9 @@ func New(h *host.Host, w *window.Window, clock *netclock.Clock, parts Parts) *Go
 		host: h, window: w, clock: clock, parts: parts, raisedAt: freshness.Never, burstUntil: freshness.Never,
 		hurriedAt: freshness.Never, wantedAt: freshness.Never,
 		Visibility: visibility.New(h, w), freshness: freshness.NewTable(h.Roster), tips: tips.NewTable(h.Roster, h.Self.ID),
-		informed:  newInformed(),
-		following: following{startedAt: h.Now, listeningSince: host.Forever},
+		informed:   newInformed(),
+		laneGossip: laneGossip{lanesHeard: map[roster.RelayID]lanesHeard{}},
+		following:  following{startedAt: h.Now, listeningSince: host.Forever},
 	}
 	g.Visibility.VouchesFrom = parts.VouchesFrom
 	if h.Self.Voter {

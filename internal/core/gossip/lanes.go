@@ -5,30 +5,87 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/visibility"
 )
 
 // Lanes are reconciled as registers are, so a relay that is fresh has every cut and replacement that a quorum had voted for.
+// A reply has the live lanes that have changed since its sender's last, but for those that the pull names.
+// The other lanes, and the ceilings, go by their batches (window/batches.go). So both follow the news, and not the number of builders.
+
+// peerLag is how much later than this relay a peer may get a step, and still not send it back.
+const peerLag = 250 * time.Millisecond
+
+// lanesHeard is the latest reply of a peer's that has been merged.
+type lanesHeard struct {
+	written *message.Stamp
+	askedAt time.Duration
+}
+
+// laneGossip is what that needs besides the window.
+type laneGossip struct {
+	// adopted counts the ceilings that came in no batch.
+	adopted    uint64
+	lanesHeard map[roster.RelayID]lanesHeard
+	kept       kept
+}
 
 // mergeInLane takes in a replaceable bid that most regions hold, or a cut.
 func (g *Gossip) mergeInLane(step register.Step) (changed bool) {
 	// A wrong clock must not keep a replaced bid on sale.
 	step.VisibleAt = min(step.VisibleAt, visibility.LatestStamp(g.host.NetworkTime))
+	step.MergedAt = g.host.Now
 	return g.window.Parent(step.Bid.Key).Merge(step)
 }
 
-// MergeCut takes in a cut, and passes it on to this relay's followers.
-func (g *Gossip) MergeCut(cut *auction.Bid, visibleAt time.Duration) {
-	before := g.window.Unpledged(cut.Key)
-	if !cut.IsCut() || cut.Key.Slot < g.window.Oldest() || !g.mergeInLane(g.stepOf(cut, visibleAt)) {
+// MergeCuts takes in batches, and passes the new ones on to this relay's followers.
+func (g *Gossip) MergeCuts(m *message.Batches) {
+	if m.Key.Slot < g.window.Oldest() {
 		return
 	}
-	g.sendDownstream(&message.Stored{Bid: *cut, VisibleAt: visibleAt})
-	if !cut.IsCeiling() || !slices.Equal(before, g.window.Unpledged(cut.Key)) { // most ceilings end nothing
+	p, news := g.window.Parent(m.Key), &message.Batches{Key: m.Key}
+	step := g.stepOf(&auction.Bid{Key: m.Key}, 0)
+	step.Batched = true
+	for _, batch := range m.Batches {
+		if !p.AddBatch(batch) {
+			continue
+		}
+		news.Batches = append(news.Batches, batch)
+		for _, cut := range batch.Cuts {
+			step.Bid, step.VisibleAt = cut.On(m.Key), cut.VisibleAt
+			g.mergeCut(step)
+		}
+	}
+	if len(news.Batches) > 0 {
+		g.sendDownstream(news)
+	}
+}
+
+// mergeLooseCut takes in a cut from a live lane, or from the checkpoint of a release that had no batches.
+func (g *Gossip) mergeLooseCut(m *message.Stored) {
+	switch cut := new(m.Bid); {
+	case cut.IsCeiling(): // no pull would name it
+		g.adopted++
+		batch := message.Batch{Origin: ^g.host.Boot, Number: g.adopted, Cuts: []message.Cut{message.CutOf(cut, m.VisibleAt)}}
+		g.MergeCuts(&message.Batches{Key: cut.Key, Batches: []message.Batch{batch}})
+	case cut.Key.Slot >= g.window.Oldest() && g.mergeCut(g.stepOf(cut, m.VisibleAt)):
+		g.sendDownstream(&message.Stored{Bid: *cut, VisibleAt: m.VisibleAt})
+	}
+}
+
+func (g *Gossip) mergeCut(step register.Step) (changed bool) {
+	cut := step.Bid
+	before := g.window.Unpledged(cut.Key).Of(cut.Rank.Builder)
+	if !cut.IsCut() || !g.mergeInLane(step) {
+		return false
+	}
+	if !cut.IsCeiling() || before != g.window.Unpledged(cut.Key).Of(cut.Rank.Builder) { // most ceilings end nothing
 		g.host.WakeAt(g.host.Now) // the leader may fall, and a runner-up be wanted
 	}
+	return true
 }
 
 // MayTakeBids reports whether a slot has been announced, or is on sale and may have been at some other relay.
@@ -39,38 +96,58 @@ func (g *Gossip) MayTakeBids(slot auction.Slot) bool {
 // TellFollowers passes news of a lane on to them.
 func (g *Gossip) TellFollowers(m message.Message) { g.sendDownstream(m) }
 
-func (g *Gossip) knownLanes() (known []message.KnownLanes) {
-	for _, p := range g.window.Parents() {
-		switch {
-		case len(p.Lanes)+len(p.Ceilings) == 0:
-		case g.host.TooLate(p.Key.Slot):
-			known = append(known, message.KnownLanes{Key: p.Key, Digest: new(p.Digest())})
-		default:
-			known = append(known, message.KnownLanes{Key: p.Key, Tops: p.Lanes.Summarize(), Unpledged: p.Unpledged.SummarizeUnder(p.Lanes), Ceilings: p.Ceilings.Summarize()})
-		}
+// heardLanes notes a reply that has been merged.
+func (g *Gossip) heardLanes(peer roster.RelayID, state *message.State) {
+	if last, found := g.lanesHeard[peer]; !found || last.askedAt <= state.Asked.At {
+		g.lanesHeard[peer] = lanesHeard{state.Written, state.Asked.At}
 	}
-	return known
 }
 
-// laneSteps returns those that the sender of a pull may lack.
-func (g *Gossip) laneSteps(pull *message.Pull, depth register.Depth) (steps []message.Stored) {
+// nameLanes tells a peer what this relay has of the lanes.
+func (g *Gossip) nameLanes(pull *message.Pull, heard lanesHeard) {
+	since := freshness.Never
+	if pull.HasLanes = heard.written; heard.written != nil {
+		since = heard.askedAt - peerLag
+	}
 	for _, p := range g.window.Parents() {
+		switch lanes := p.Lanes.Since(since); {
+		case !p.Lanes.Any() && len(p.Runs()) == 0:
+		case g.host.TooLate(p.Key.Slot) && heard.written == nil:
+			pull.Lanes = append(pull.Lanes, message.KnownLanes{Key: p.Key, Digest: p.Digest(), Runs: p.Runs()})
+		default:
+			pull.Lanes = append(pull.Lanes, message.KnownLanes{Key: p.Key, Tops: lanes.Summarize(), Unpledged: p.Unpledged.SummarizeUnder(lanes), Runs: p.Runs()})
+		}
+	}
+}
+
+// describeLanes adds to a reply what the sender of a pull may lack.
+func (g *Gossip) describeLanes(pull *message.Pull, depth register.Depth, state *message.State) {
+	since := freshness.Never
+	if pull.HasLanes != nil && pull.HasLanes.Boot == g.host.Boot {
+		since = pull.HasLanes.At
+	}
+	for _, p := range g.window.Parents() {
+		if p.Lanes.Any() {
+			state.Written = new(g.host.Stamp())
+		}
 		var known message.KnownLanes
 		if at := slices.IndexFunc(pull.Lanes, func(k message.KnownLanes) bool { return k.Key == p.Key }); at >= 0 {
 			known = pull.Lanes[at]
 		}
-		if known.Digest != nil && *known.Digest == p.Digest() {
+		if batches := p.BatchesBeyond(known.Runs, visibility.Horizon(g.host.NetworkTime)); len(batches) > 0 {
+			state.Cuts = append(state.Cuts, message.Batches{Key: p.Key, Batches: batches})
+		}
+		if known.Digest != nil && *known.Digest == *p.Digest() {
 			continue
 		}
-		missing := p.Lanes.MissingFrom(known.Tops, depth)
-		for _, step := range p.Unpledged.MissingFrom(slices.Concat(known.Unpledged, known.Tops), depth) {
+		missing := p.Lanes.Since(since).MissingFrom(known.Tops, depth)
+		for _, step := range p.Unpledged.Since(since).MissingFrom(slices.Concat(known.Unpledged, known.Tops), depth) {
 			if !slices.ContainsFunc(missing, func(s register.Step) bool { return s.Bid == step.Bid }) {
 				missing = append(missing, step)
 			}
 		}
-		for _, step := range append(p.Ceilings.MissingFrom(known.Ceilings), missing...) {
-			steps = append(steps, g.describeStep(step))
+		for _, step := range missing {
+			state.Steps = append(state.Steps, g.describeStep(step))
 		}
 	}
-	return steps
 }

@@ -44,7 +44,7 @@ func newInformed() informed {
 
 // pullOf is NewPull for a known peer.
 func (g *Gossip) pullOf(peer roster.RelayID, depth register.Depth) *message.Pull {
-	pull := g.NewPull(depth)
+	pull := g.newPull(depth, g.lanesHeard[peer])
 	pull.Notices = g.host.Notices.Known(peer)
 	return pull
 }

@@ -236,7 +236,7 @@ func (s *Server) isNewlyVacant(a *window.Auction, last *auction.Bid) bool {
 	if last.Replaceable() {
 		return !last.IsCut()
 	}
-	return slices.ContainsFunc(a.Lanes(), func(lane *register.Register) bool { return lane.Winner(s.host.NetworkTime, s.host.Now).Bid != nil })
+	return a.Lanes().AnyRests() || slices.ContainsFunc(a.Lanes().Live(), func(lane *register.Register) bool { return lane.Winner(s.host.NetworkTime, s.host.Now).Bid != nil })
 }
 
 // Waiting returns the number of queries in hand.

@@ -123,8 +123,7 @@ func (v view) bestPassed(lanes register.Lanes) *auction.Bid {
 	if !best.Pledged && (newest == nil || !best.Rank.Beats(&newest.Rank)) {
 		return best
 	}
-	own := lanes.Of(best.Rank.Builder)
-	rival := v.bestPassed(slices.DeleteFunc(slices.Clone(lanes), func(lane *register.Register) bool { return lane == own }))
+	rival := v.bestPassed(lanes.Without(best.Rank.Builder))
 	if best.Pledged || register.Compare(rival, newest) > 0 {
 		return rival
 	}

@@ -88,7 +88,7 @@ func (a *servable) answers(q Query) bool {
 func (s *Snapshot) Replaceable() iter.Seq[*auction.Bid] {
 	return func(yield func(*auction.Bid) bool) {
 		for _, a := range cmp.Or(s, new(Snapshot)).auctions {
-			for _, lane := range slices.Concat(a.lanes, a.unpledged) {
+			for _, lane := range slices.Concat(a.lanes.Live(), a.unpledged.Live()) {
 				for _, step := range lane.Steps() {
 					if !step.Bid.IsCut() && !yield(step.Bid) {
 						return

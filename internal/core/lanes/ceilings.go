@@ -8,7 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
-// Every pull names every ceiling, and a builder that raises past a limit needs a stair for each offer. So one ceiling has many.
+// Each ceiling takes a round, and a builder that raises past a limit needs a stair for each offer. So one ceiling has many.
 const (
 	// ceilingBeat is the least time between a lane's ceilings.
 	ceilingBeat = 100 * time.Millisecond
@@ -39,10 +39,8 @@ func (k *Keeper) isOnSale(slot auction.Slot) bool {
 // hasRoomFor returns a test of whether a lane may have a stair. A full one takes only those that end a bid on sale.
 func (k *Keeper) hasRoomFor(l *lane) func(auction.Stair) bool {
 	held := 0
-	for _, c := range k.window.Ceilings(l.key) {
-		if c.Bid.Rank.Builder == l.latest.Rank.Builder {
-			held += len(c.Bid.Stairs)
-		}
+	for _, c := range k.window.Ceilings(l.key, l.latest.Rank.Builder) {
+		held += len(c.Bid.Stairs)
 	}
 	if held < maxStairs {
 		return func(auction.Stair) bool { return true }

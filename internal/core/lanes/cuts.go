@@ -25,6 +25,8 @@ const (
 	lastPatience = 2 * time.Second
 
 	reviewBeat = 10 * time.Millisecond
+	// overdueBeat gathers the cuts that only answers wait for, since each round costs every voter a checkpoint.
+	overdueBeat = 50 * time.Millisecond
 	// retrySlack is how much longer than the links explain a round may take, and roundLimit when it is given up.
 	retrySlack, roundLimit = 60 * time.Millisecond, 2 * time.Second
 )
@@ -47,7 +49,7 @@ func (k *Keeper) Tick() {
 		k.passOver()
 		k.tellFates()
 	}
-	if slices.ContainsFunc(k.lanes, func(l *lane) bool { return len(l.owed)+len(l.refusals) > 0 }) {
+	if slices.ContainsFunc(k.attended, func(l *lane) bool { return len(l.owed)+len(l.refusals) > 0 }) {
 		k.WakeAt(k.nextReview)
 	}
 	k.rounds = slices.DeleteFunc(k.rounds, k.supervise)
@@ -59,15 +61,25 @@ func (k *Keeper) review() {
 	k.drop(func(l *lane) bool {
 		return len(k.window.Rivals(l.key))+len(l.refusals) == 0 && (len(l.owed) == 0 || k.Now-l.owed[len(l.owed)-1].arrived > longPatience)
 	})
-	for _, l := range k.lanes {
+	onBeat, rounds := k.Now >= k.nextOverdue, k.lastRound
+	k.attended = slices.DeleteFunc(k.attended, func(l *lane) bool {
 		k.settle(l, l.confirmed)
 		if k.disown(l); len(k.window.Rivals(l.key)) == 0 {
-			continue
+			return false
 		}
-		if sequence := max(k.lowered(l), k.overdue(l)); sequence > max(l.cutAt, l.confirmed) {
+		sequence := k.lowered(l)
+		if onBeat || sequence > 0 {
+			sequence = max(sequence, k.overdue(l))
+		}
+		if sequence > max(l.cutAt, l.confirmed) {
 			l.cutAt = sequence
 			k.cut(auction.Cut(l.key, l.latest.Rank.Builder, sequence))
 		}
+		l.attended = len(l.owed)+len(l.refusals) > 0 || len(l.declined) > 0 && !k.TooLate(l.key.Slot)
+		return !l.attended
+	})
+	if onBeat && k.lastRound > rounds {
+		k.nextOverdue = k.Now + overdueBeat
 	}
 }
 
@@ -83,10 +95,8 @@ func (k *Keeper) onSale(l *lane) (bids []*auction.Bid) {
 			bids = append(bids, step.Bid)
 		}
 	}
-	for bid := range k.standing(l.key) {
-		if bid.Rank.Builder == l.latest.Rank.Builder {
-			bids = append(bids, bid)
-		}
+	for bid := range k.standingOf(l.key, &l.latest.Rank.Builder) {
+		bids = append(bids, bid)
 	}
 	return bids
 }
@@ -147,8 +157,8 @@ func (k *Keeper) overdue(l *lane) (sequence uint64) {
 			sequence = r.Sequence
 		}
 	}
-	for bid := range k.standing(l.key) {
-		if waited < lastPatience && bid.Rank.Builder == l.latest.Rank.Builder && bid.Sequence < sequence && k.spares(l, bid) {
+	for bid := range k.standingOf(l.key, &l.latest.Rank.Builder) {
+		if waited < lastPatience && bid.Sequence < sequence && k.spares(l, bid) {
 			sequence = bid.Sequence
 		}
 	}
@@ -159,7 +169,7 @@ func (k *Keeper) overdue(l *lane) (sequence uint64) {
 // A cut is for good, so it waits for the decisions that came before the bid: one of them may have ended a ban.
 func (k *Keeper) withdrawBarred() {
 	for _, parent := range k.window.Parents() {
-		for _, lane := range parent.Lanes {
+		for _, lane := range parent.Lanes.Live() {
 			top := lane.Top()
 			if !k.Self.Voter || top.IsCut() || k.TooLate(top.Key.Slot) {
 				continue
@@ -189,7 +199,7 @@ func (k *Keeper) Withdraw(bid *auction.Bid, waiting ...func(won bool)) {
 // cut adds a cut to the round that is about to start.
 func (k *Keeper) cut(step *auction.Bid) *round {
 	key, builder := step.Key, step.Rank.Builder
-	cut := message.Cut{Builder: builder, Sequence: step.Sequence, Pledged: step.Pledged, Stairs: step.Stairs, VisibleAt: k.node.CutStamp()}
+	cut := message.CutOf(step, k.node.CutStamp())
 	// It must leave no gap before a later bid that is stored already.
 	for _, lanes := range []register.Lanes{k.window.Lanes(key), k.window.Unpledged(key)} {
 		if at, found := lanes.Of(builder).Reaches(step); found {
@@ -199,7 +209,8 @@ func (k *Keeper) cut(step *auction.Bid) *round {
 	at := slices.IndexFunc(k.rounds, func(r *round) bool { return r.Key == key && r.votes == nil })
 	if at < 0 {
 		k.lastRound++
-		at, k.rounds = len(k.rounds), append(k.rounds, &round{Cuts: message.Cuts{Round: k.lastRound, Key: key}, started: k.Now, nextAt: k.After(0)})
+		k.issued[key]++
+		at, k.rounds = len(k.rounds), append(k.rounds, &round{Cuts: message.Cuts{Round: k.lastRound, Key: key, Number: k.issued[key]}, started: k.Now, nextAt: k.After(0)})
 	}
 	k.rounds[at].Cuts.Cuts = append(k.rounds[at].Cuts.Cuts, cut)
 	return k.rounds[at]
@@ -248,13 +259,7 @@ func (k *Keeper) Receive(from host.Route, m message.Message) {
 	case *message.Lowered:
 		k.onLowered(m)
 	case *message.Cuts:
-		for _, cut := range m.Cuts {
-			step := auction.Cut(m.Key, cut.Builder, cut.Sequence).AsPledged(cut.Pledged)
-			if len(cut.Stairs) > 0 {
-				step = auction.Ceiling(m.Key, cut.Builder, cut.Stairs)
-			}
-			k.node.MergeCut(step, cut.VisibleAt)
-		}
+		k.node.MergeCuts(&message.Batches{Key: m.Key, Batches: []message.Batch{{Origin: m.Asked.Boot, Number: m.Number, Cuts: m.Cuts}}})
 		if m.Key.Slot >= k.window.Oldest() && k.node.Vote(m.Key.Slot) {
 			k.Send(from, &message.CutVote{Asked: m.Asked, Round: m.Round})
 		}

@@ -17,7 +17,7 @@ type Fates struct {
 
 func (k *Keeper) tellFates() {
 	for _, p := range k.window.Parents() {
-		if !p.FatesTold && len(p.Lanes) > 0 && k.TooLate(p.Key.Slot) {
+		if !p.FatesTold && p.Lanes.Any() && k.TooLate(p.Key.Slot) {
 			p.FatesTold = true
 			k.Emit(Fates{p.Key.Slot, k.fatesOn(p)})
 		}

@@ -21,12 +21,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
-const (
-	// A builder may have so many bids that a quorum has yet to hear of, on so many slots and parents.
-	maxOwed, maxParents = 8192, 32
-	// MaxLanes is how many builders may replace their bids on one parent. Every pull names each of their lanes.
-	MaxLanes = 128
-)
+// A builder may have so many bids that a quorum has yet to hear of, on so many slots and parents.
+const maxOwed, maxParents = 8192, 32
 
 // The answers to a bid that was taken and not stored, besides that a firm bid beats it.
 var (
@@ -38,13 +34,12 @@ var (
 	stale       = auction.Refuse(auction.StaleSequence, "already using a newer payload")
 	unlisted    = auction.Refuse(auction.NoCancellations, "only a listed builder that has logged in may replace its bids")
 	tooMany     = auction.Refuse(auction.Overloaded, "too many of this builder's replacements are in hand")
-	noLane      = auction.Refuse(auction.Overloaded, "%d builders have replaceable bids on this parent already: send firm ones", MaxLanes)
 	unconfirmed = auction.Refuse(auction.Unavailable, "a majority of regions did not confirm in time that earlier bids are replaced")
 )
 
 // Node is what a Keeper needs of the rest of its node.
 type Node interface {
-	MergeCut(cut *auction.Bid, visibleAt time.Duration)
+	MergeCuts(*message.Batches)
 	TellFollowers(message.Message)
 	// CutStamp returns the network time from which a cut that is issued now should count.
 	CutStamp() time.Duration
@@ -82,11 +77,15 @@ type Keeper struct {
 	window *window.Window
 	node   Node
 
-	lanes      []*lane
+	lanes map[auction.PublicKey][]*lane
+	// attended are those that may have work, in the order that it came.
+	attended   []*lane
 	unanswered map[host.RequestID]*replacement
 	rounds     []*round
 	lastRound  uint64
-	nextReview time.Duration
+	// issued counts this relay's batches on each parent.
+	issued                  map[auction.Key]uint64
+	nextReview, nextOverdue time.Duration
 	// seenAt has when each step was first found at the top of its lane.
 	seenAt map[*auction.Bid]time.Duration
 
@@ -96,8 +95,9 @@ type Keeper struct {
 
 // lane is what one builder has sent this relay for one slot and parent.
 type lane struct {
-	key    auction.Key
-	latest Offer
+	key      auction.Key
+	latest   Offer
+	attended bool
 	// declined are the offers that were not taken, but for those that a later one is as low as.
 	declined []Offer
 	refusals []refusal
@@ -122,34 +122,48 @@ type replacement struct {
 
 // New returns a keeper that owes nothing.
 func New(h *host.Host, w *window.Window, node Node) *Keeper {
-	return &Keeper{Host: h, window: w, node: node, seenAt: map[*auction.Bid]time.Duration{}, unanswered: map[host.RequestID]*replacement{}, nextReview: h.Now}
+	return &Keeper{
+		Host: h, window: w, node: node, lanes: map[auction.PublicKey][]*lane{}, issued: map[auction.Key]uint64{},
+		seenAt: map[*auction.Bid]time.Duration{}, unanswered: map[host.RequestID]*replacement{}, nextReview: h.Now, nextOverdue: h.Now,
+	}
 }
 
 func (k *Keeper) find(key auction.Key, builder *auction.PublicKey) *lane {
-	for _, l := range slices.Backward(k.lanes) {
-		if l.latest.Rank.Builder == *builder && l.key == key.Bare() {
+	for _, l := range slices.Backward(k.lanes[*builder]) {
+		if l.key == key.Bare() {
 			return l
 		}
 	}
 	return nil
 }
 
+func (k *Keeper) newLane(key auction.Key, builder auction.PublicKey) *lane {
+	l := &lane{key: key.Bare(), latest: Offer{Rank: auction.Rank{Builder: builder}}, nextCeiling: k.Now}
+	k.lanes[builder] = append(k.lanes[builder], l)
+	return l
+}
+
+// attend has a lane reviewed until it is idle again.
+func (k *Keeper) attend(l *lane) {
+	if !l.attended {
+		l.attended, k.attended = true, append(k.attended, l)
+	}
+}
+
 // Take notes an offer that replaces its builder's earlier ones, whatever becomes of it, or says why it does not.
 func (k *Keeper) Take(offer Offer) *auction.Refusal {
-	l, stored := k.find(offer.Key, &offer.Rank.Builder), k.window.Lanes(offer.Key)
+	l := k.find(offer.Key, &offer.Rank.Builder)
 	switch {
 	case !offer.Trusted:
 		return unlisted
 	case k.IsReplaced(offer.Key, &offer.Rank, offer.Sequence):
 		return stale
-	case l == nil && len(stored) >= MaxLanes && stored.Of(offer.Rank.Builder).Top() == nil:
-		return noLane
 	case !k.hasRoom(&offer.Rank.Builder, l == nil):
 		return tooMany
 	case l == nil:
-		l = &lane{key: offer.Key.Bare(), nextCeiling: k.Now}
-		k.lanes = append(k.lanes, l)
+		l = k.newLane(offer.Key, offer.Rank.Builder)
 	}
+	k.attend(l)
 	r := &replacement{Offer: offer, lane: l, arrived: k.Now}
 	if l.latest, k.unanswered[offer.Request] = offer, r; offer.Sequence > l.confirmed {
 		l.owed = append(l.owed, r)
@@ -159,11 +173,9 @@ func (k *Keeper) Take(offer Offer) *auction.Refusal {
 }
 
 func (k *Keeper) hasRoom(builder *auction.PublicKey, newParent bool) bool {
-	owed, parents := 0, 0
-	for _, l := range k.lanes {
-		if l.latest.Rank.Builder == *builder {
-			owed, parents = owed+len(l.owed), parents+1
-		}
+	owed, parents := 0, len(k.lanes[*builder])
+	for _, l := range k.lanes[*builder] {
+		owed += len(l.owed)
 	}
 	return owed < maxOwed && (!newParent || parents < maxParents)
 }
@@ -247,7 +259,12 @@ func (k *Keeper) hasANewRoot(r *replacement) bool {
 func (k *Keeper) Forget() {
 	oldest := k.window.Oldest()
 	maps.DeleteFunc(k.seenAt, func(bid *auction.Bid, _ time.Duration) bool { return bid.Key.Slot < oldest })
-	k.drop(func(l *lane) bool { return l.key.Slot < oldest })
+	maps.DeleteFunc(k.issued, func(key auction.Key, _ uint64) bool { return key.Slot < oldest })
+	isPast := func(l *lane) bool { return l.key.Slot < oldest }
+	k.drop(isPast)
+	for builder := range k.lanes {
+		k.unlist(builder, isPast)
+	}
 	k.rounds = slices.DeleteFunc(k.rounds, func(r *round) bool {
 		if r.Key.Slot < oldest {
 			k.end(r, false)
@@ -257,8 +274,9 @@ func (k *Keeper) Forget() {
 	k.inFlight = slices.DeleteFunc(k.inFlight, func(f flight) bool { return f.bid.Key.Slot < oldest })
 }
 
+// drop ends some of the lanes that are attended.
 func (k *Keeper) drop(over func(*lane) bool) {
-	k.lanes = slices.DeleteFunc(k.lanes, func(l *lane) bool {
+	k.attended = slices.DeleteFunc(k.attended, func(l *lane) bool {
 		if !over(l) {
 			return false
 		}
@@ -266,14 +284,21 @@ func (k *Keeper) drop(over func(*lane) bool) {
 		for _, r := range l.refusals {
 			k.Refuse(r.Request, r.why)
 		}
+		k.unlist(l.latest.Rank.Builder, func(other *lane) bool { return other == l })
 		return true
 	})
+}
+
+func (k *Keeper) unlist(builder auction.PublicKey, over func(*lane) bool) {
+	if k.lanes[builder] = slices.DeleteFunc(k.lanes[builder], over); len(k.lanes[builder]) == 0 {
+		delete(k.lanes, builder)
+	}
 }
 
 // Tasks counts the replacements, refusals and rounds in hand. A roster's node is dropped once it has none, and would take their answers with it.
 func (k *Keeper) Tasks() int {
 	tasks := len(k.unanswered) + len(k.rounds)
-	for _, l := range k.lanes {
+	for _, l := range k.attended {
 		tasks += len(l.refusals)
 	}
 	return tasks

@@ -34,10 +34,10 @@ func (k *Keeper) Decline(offer Offer, why *auction.Refusal) {
 	offer.overtaken = why == stale
 	l := k.find(offer.Key, &builder)
 	if l == nil && (k.hasLaneOn(offer.Key, builder) || offer.Trusted && k.hasRoom(&builder, true)) {
-		l = &lane{key: offer.Key.Bare(), latest: Offer{Rank: auction.Rank{Builder: builder}}, nextCeiling: k.Now}
-		k.lanes = append(k.lanes, l)
+		l = k.newLane(offer.Key, builder)
 	}
 	if l != nil {
+		k.attend(l)
 		covered := func(other Offer) bool {
 			return other.Sequence <= offer.Sequence && !isAbove(&offer.Rank, &other.Rank) && (other.overtaken || !offer.overtaken)
 		}
@@ -60,6 +60,7 @@ func (k *Keeper) holds(l *lane, offer Offer, why *auction.Refusal, arrived time.
 		return false
 	}
 	l.refusals = append(l.refusals, r)
+	k.attend(l)
 	return true
 }
 

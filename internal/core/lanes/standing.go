@@ -39,74 +39,99 @@ func (k *Keeper) landed(bid *auction.Bid) {
 	})
 }
 
-// standing yields the replaceable bids on a parent that no stored step replaces, and whether each can be counted on.
-func (k *Keeper) standing(key auction.Key) iter.Seq2[*auction.Bid, bool] {
+// standingOf yields a builder's replaceable bids on a parent that no stored step replaces, and whether each can be counted on.
+func (k *Keeper) standingOf(key auction.Key, builder *auction.PublicKey) iter.Seq2[*auction.Bid, bool] {
 	return func(yield func(*auction.Bid, bool) bool) {
-		stored := k.window.Lanes(key)
-		for _, lane := range stored {
-			if top := lane.Top(); !top.IsCut() && !yield(top, !lane.Steps()[len(lane.Steps())-1].PassedOver) {
-				return
-			}
+		lane := k.window.Lanes(key).Of(*builder)
+		top := lane.Top()
+		if top != nil && !top.IsCut() && !yield(top, !lane.Steps()[len(lane.Steps())-1].PassedOver) {
+			return
 		}
 		for _, f := range k.inFlight {
-			top := stored.Of(f.bid.Rank.Builder).Top()
-			if f.bid.Key.Bare() == key.Bare() && (top == nil || top.CompareInLane(f.bid) < 0) && !yield(f.bid, k.Now-f.heardAt < parkLimit) {
+			if f.bid.Rank.Builder == *builder && f.bid.Key.Bare() == key.Bare() && (top == nil || top.CompareInLane(f.bid) < 0) && !yield(f.bid, k.Now-f.heardAt < parkLimit) {
 				return
 			}
 		}
 	}
 }
 
-// Field is what builders are known to offer in an auction, going by their latest valid bids.
-type Field []entry
-
-type entry struct {
-	rank     *auction.Rank
-	sequence uint64
+// Field is the best that builders are known to offer in an auction, going by their latest valid bids.
+type Field struct {
+	keeper *Keeper
+	key    auction.Key
+	// leaders are best first. There is one more than are kept, since a builder does not count against itself.
+	leaders []*auction.Rank
 }
 
-// Field returns an auction's. A bid that is known to have been lowered counts at its new value.
-func (k *Keeper) Field(key auction.Key) (field Field) {
-	for bid, sure := range k.standing(key) {
-		if !sure || bid.Key != key {
-			continue
-		}
-		e := entry{&bid.Rank, bid.Sequence}
-		if news := k.lowering(bid); news != nil {
-			e.rank = &news.To
-		}
-		if at := field.index(&bid.Rank.Builder); at < 0 {
-			field = append(field, e)
-		} else if e.sequence > field[at].sequence {
-			field[at] = e
-		}
+// Field returns an auction's.
+func (k *Keeper) Field(key auction.Key) Field {
+	f := Field{k, key, make([]*auction.Rank, 0, keep+2)}
+	for _, flight := range slices.Backward(k.inFlight) {
+		f.enter(flight.bid)
 	}
-	for i, e := range field {
-		if l := k.find(key, &e.rank.Builder); l != nil && l.latest.Sequence > e.sequence && e.rank.Beats(&l.latest.Rank) {
-			field[i].rank = &l.latest.Rank
-		}
+	for _, lane := range k.window.Lanes(key).Live() {
+		f.enter(lane.Top())
 	}
-	return field
+	return f
 }
 
-func (f Field) index(builder *auction.PublicKey) int {
-	return slices.IndexFunc(f, func(e entry) bool { return e.rank.Builder == *builder })
+func (f *Field) enter(bid *auction.Bid) {
+	if f.Excludes(&bid.Rank) || bid.Key != f.key || f.isLedBy(&bid.Rank.Builder) {
+		return
+	}
+	if latest := f.latestOf(&bid.Rank.Builder); latest != nil {
+		rank := f.keeper.worth(latest)
+		at, _ := slices.BinarySearchFunc(f.leaders, rank, func(a, b *auction.Rank) int { return b.Compare(a) })
+		f.leaders = slices.Insert(f.leaders, at, rank)[:min(len(f.leaders)+1, keep+1)]
+	}
+}
+
+func (f Field) latestOf(builder *auction.PublicKey) (latest *auction.Bid) {
+	for bid, sure := range f.keeper.standingOf(f.key, builder) {
+		if sure && bid.Key == f.key && (latest == nil || bid.Sequence > latest.Sequence) {
+			latest = bid
+		}
+	}
+	return latest
+}
+
+// worth counts a bid that is known to have been lowered at its new value.
+func (k *Keeper) worth(bid *auction.Bid) *auction.Rank {
+	rank := &bid.Rank
+	if news := k.lowering(bid); news != nil {
+		rank = &news.To
+	}
+	if l := k.find(bid.Key, &rank.Builder); l != nil && l.latest.Sequence > bid.Sequence && rank.Beats(&l.latest.Rank) {
+		rank = &l.latest.Rank
+	}
+	return rank
+}
+
+func (f Field) isLedBy(builder *auction.PublicKey) bool {
+	return slices.ContainsFunc(f.leaders, func(rank *auction.Rank) bool { return rank.Builder == *builder })
+}
+
+// Excludes reports whether no builder's offer of a rank, or a lower one, is wanted.
+func (f Field) Excludes(rank *auction.Rank) bool {
+	return len(f.leaders) > keep && f.leaders[keep].Beats(rank)
 }
 
 // Wants reports whether an offer would be among the best few, and no later bid of its builder is being stored.
 func (f Field) Wants(rank *auction.Rank, sequence uint64) bool {
 	ahead := 0
-	for _, e := range f {
-		if e.rank.Builder == rank.Builder {
-			if e.sequence > sequence {
-				return false
-			}
-		} else if e.rank.Beats(rank) {
+	for _, leader := range f.leaders {
+		if leader.Beats(rank) && leader.Builder != rank.Builder {
 			ahead++
 		}
 	}
-	return ahead < keep
+	if ahead >= keep {
+		return false
+	}
+	latest := f.latestOf(&rank.Builder)
+	return latest == nil || latest.Sequence <= sequence
 }
 
 // Lacks reports whether an auction needs a builder's bid in order to have a runner-up.
-func (f Field) Lacks(builder auction.PublicKey) bool { return len(f) < keep && f.index(&builder) < 0 }
+func (f Field) Lacks(builder auction.PublicKey) bool {
+	return len(f.leaders) < keep && !f.isLedBy(&builder)
+}

@@ -108,7 +108,7 @@ func (k *Keeper) passOver() {
 }
 
 func (k *Keeper) mark(m *message.Lowered) {
-	if len(k.window.Lanes(m.Key)) > 0 {
+	if k.window.Lanes(m.Key).Any() {
 		k.window.Parent(m.Key).Change(func(ls register.Lanes) register.Lanes { return ls.Lower(m.Sequence, &m.Lowering) })
 		k.window.Parent(m.Key).Remember(register.Step{Bid: auction.Cut(m.Key, m.To.Builder, m.Sequence+1), VisibleAt: m.From})
 		k.WakeAt(k.Now + max(m.From-k.NetworkTime, 0))
@@ -125,7 +125,7 @@ func (k *Keeper) isLast(bid *auction.Bid) bool {
 	if !stored {
 		visibleAt = host.Forever
 	}
-	return !slices.ContainsFunc(a.Lanes(), func(lane *register.Register) bool {
+	return !slices.ContainsFunc(a.Lanes().Live(), func(lane *register.Register) bool {
 		top := lane.Steps()[len(lane.Steps())-1]
 		other := top.Bid
 		return other.Key == bid.Key && !other.IsCut() && !top.PassedOver && other.Rank.Builder != bid.Rank.Builder &&

@@ -116,7 +116,14 @@ func (l *Epochs) checkpoint() Checkpoint {
 	c := &message.Checkpoint{}
 	for _, t := range l.list {
 		if t.node != nil {
-			c.Rosters, c.States = append(c.Rosters, t.Fingerprint), append(c.States, t.node.Checkpoint())
+			if c.Continues = t.node.MayContinueCheckpoint(); !c.Continues {
+				break
+			}
+		}
+	}
+	for _, t := range l.list {
+		if t.node != nil {
+			c.Rosters, c.States = append(c.Rosters, t.Fingerprint), append(c.States, t.node.Checkpoint(c.Continues))
 		}
 	}
 	return Checkpoint{c}

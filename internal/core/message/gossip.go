@@ -32,6 +32,8 @@ type Pull struct {
 	Lanes   []KnownLanes
 	// Recovering is set by a voter that has yet to learn what its earlier runs voted for.
 	Recovering bool
+	// HasLanes is the Written of the receiver's last reply, if any. Lanes then names only those that have changed lately.
+	HasLanes *Stamp
 }
 
 // Known is what the sender of a Pull has of one auction.
@@ -89,6 +91,10 @@ type State struct {
 	TimeDoubt TimeDoubt
 	// Links are hints for a follower: a row of round trips for each region.
 	Links []time.Duration
+	// Cuts are no hint. They are the batches that the asker lacks.
+	Cuts []Batches
+	// Written is the sender's own stamp, if it has lanes.
+	Written *Stamp
 }
 
 // TimeDoubt is how much earlier, and how much later, than a relay's network time it may be.

@@ -7,7 +7,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 )
 
-var _ = kinds.Add(&Cuts{}, &CutVote{}, &Lowered{})
+var _ = kinds.Add(&Cuts{}, &CutVote{}, &Lowered{}, &Batches{})
 
 // Cuts ends builders' replaceable bids on one slot and parent, and asks for a CutVote.
 type Cuts struct {
@@ -15,7 +15,24 @@ type Cuts struct {
 	Round uint64
 	Key   auction.Key
 	Cuts  []Cut
+	// Number is that of their batch, whose origin is the sender's boot.
+	Number uint64
 }
+
+// Batch is the cuts of one round, or those of them that still matter. Each run of a relay numbers its own on each parent.
+type Batch struct {
+	Origin, Number uint64
+	Cuts           []Cut
+}
+
+// Batches are some on one slot and parent.
+type Batches struct {
+	Key     auction.Key
+	Batches []Batch
+}
+
+// Run stands for the batches of one origin from a number to another.
+type Run struct{ Origin, First, Last uint64 }
 
 // Cut ends a builder's bids that have a lower sequence, from a network time on. If Stairs is set, it ends only those that they do.
 type Cut struct {
@@ -24,6 +41,23 @@ type Cut struct {
 	Pledged   bool
 	VisibleAt time.Duration
 	Stairs    auction.Stairs
+}
+
+// CutOf describes a cut or ceiling.
+func CutOf(cut *auction.Bid, visibleAt time.Duration) Cut {
+	described := Cut{Builder: cut.Rank.Builder, Sequence: cut.Sequence, Pledged: cut.Pledged, VisibleAt: visibleAt}
+	if cut.IsCeiling() {
+		described.Stairs = cut.AllStairs()
+	}
+	return described
+}
+
+// On returns the step that a cut makes on a slot and parent.
+func (c Cut) On(key auction.Key) *auction.Bid {
+	if len(c.Stairs) > 0 {
+		return auction.Ceiling(key, c.Builder, c.Stairs)
+	}
+	return auction.Cut(key, c.Builder, c.Sequence).AsPledged(c.Pledged)
 }
 
 // CutVote says that the sender has merged the cuts of a round.
@@ -41,11 +75,13 @@ type Lowered struct {
 
 // KnownLanes is what the sender of a Pull has of the lanes on one slot and parent.
 type KnownLanes struct {
-	Key  auction.Key
+	Key auction.Key
+	// Tops are those of the live lanes.
 	Tops []register.LaneName
-	// Digest takes the place of Tops once the slot takes no bids.
+	// Digest takes the place of Tops once the slot takes no bids, unless the pull HasLanes.
 	Digest *auction.Hash
 	// Unpledged has, for each top that is a pledge, the last step that is not.
 	Unpledged []register.LaneName
-	Ceilings  []register.CeilingName
+	// Runs stand for the ceilings, and for the lanes that rest.
+	Runs []Run
 }

@@ -1,6 +1,7 @@
 package message
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -31,4 +32,25 @@ type Recovery struct {
 type Checkpoint struct {
 	Rosters []roster.Fingerprint
 	States  []*State
+	// Continues is set if it has only those steps of lanes that are new since the one before.
+	Continues bool
+}
+
+// After returns the whole checkpoint, given the whole one before it, which it uses up.
+func (c *Checkpoint) After(last *Checkpoint) *Checkpoint {
+	if !c.Continues {
+		return c
+	}
+	whole := &Checkpoint{Rosters: c.Rosters}
+	for i, roster := range c.Rosters {
+		state, before := new(*c.States[i]), last.States[slices.Index(last.Rosters, roster)]
+		state.Cuts, state.Steps = append(before.Cuts, state.Cuts...), slices.Clip(state.Steps)
+		for _, step := range before.Steps {
+			if step.Bid.Replaceable() {
+				state.Steps = append(state.Steps, step)
+			}
+		}
+		whole.States = append(whole.States, state)
+	}
+	return whole
 }

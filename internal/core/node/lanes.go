@@ -11,10 +11,8 @@ import (
 // forLanes implements lanes.Node.
 type forLanes struct{ n *Node }
 
-func (v forLanes) MergeCut(cut *auction.Bid, visibleAt time.Duration) {
-	v.n.gossip.MergeCut(cut, visibleAt)
-}
-func (v forLanes) CutStamp() time.Duration { return v.n.gossip.Visibility.CutStamp() }
+func (v forLanes) MergeCuts(m *message.Batches) { v.n.gossip.MergeCuts(m) }
+func (v forLanes) CutStamp() time.Duration      { return v.n.gossip.Visibility.CutStamp() }
 
 func (v forLanes) MayTakeBids(slot auction.Slot) bool { return v.n.gossip.MayTakeBids(slot) }
 

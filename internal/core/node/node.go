@@ -182,6 +182,8 @@ func (n *Node) handle(from host.Route, m message.Message) {
 		n.gossip.OnRaised(from, m)
 	case *message.Stored:
 		n.gossip.OnStored(m)
+	case *message.Batches:
+		n.gossip.MergeCuts(m)
 	case *message.Claim:
 		n.collateral.OnClaim(from, m)
 	case *message.Prepare:

@@ -21,7 +21,10 @@ type Durable struct {
 type Voted struct{}
 
 // Checkpoint returns all that this voter's votes rest on.
-func (n *Node) Checkpoint() *message.State { return n.gossip.Checkpoint() }
+func (n *Node) Checkpoint(continues bool) *message.State { return n.gossip.Checkpoint(continues) }
+
+// MayContinueCheckpoint reports whether the next may leave out the lanes of the last.
+func (n *Node) MayContinueCheckpoint() bool { return n.gossip.MayContinueCheckpoint() }
 
 // WaitsFor returns the voters that keep this one from voting, if its disk is empty or a copy.
 func (n *Node) WaitsFor() []roster.RelayID { return n.recovery.WaitsFor() }

@@ -2,6 +2,7 @@ package register
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -15,10 +16,14 @@ import (
 // of the lanes and the firm bids. A map of max-registers merges in any order, as one does.
 //
 // A trace names no attributes, so the auctions on one parent share their lanes. A value of Lanes never changes.
-type Lanes []*Register
+type Lanes struct {
+	// live are in order of builder. One of them hides its builder's resting lane.
+	live    []*Register
+	resting *resting
+}
 
-func (ls Lanes) search(builder *auction.PublicKey) (at int, found bool) {
-	return slices.BinarySearchFunc(ls, builder, func(lane *Register, builder *auction.PublicKey) int {
+func search(lanes []*Register, builder *auction.PublicKey) (at int, found bool) {
+	return slices.BinarySearchFunc(lanes, builder, func(lane *Register, builder *auction.PublicKey) int {
 		return bytes.Compare(lane.Top().Rank.Builder[:], builder[:])
 	})
 }
@@ -27,10 +32,45 @@ var noLane Register
 
 // Of returns a builder's lane, which may be empty. It must not be changed.
 func (ls Lanes) Of(builder auction.PublicKey) *Register {
-	if at, found := ls.search(&builder); found {
-		return ls[at]
+	if at, found := search(ls.live, &builder); found {
+		return ls.live[at]
 	}
-	return &noLane
+	return cmp.Or(ls.resting.find(&builder), &noLane)
+}
+
+// Live returns the lanes that do not rest, among which are all that have a bid. The list must not be changed.
+func (ls Lanes) Live() []*Register { return ls.live }
+
+// Since returns the lanes as if just those were live that have changed since a monotonic time.
+func (ls Lanes) Since(at time.Duration) Lanes {
+	changed := Lanes{resting: ls.resting}
+	for _, lane := range ls.live {
+		if lane.changedAt >= at {
+			changed.live = append(changed.live, lane)
+		}
+	}
+	return changed
+}
+
+// Any reports whether there is a lane.
+func (ls Lanes) Any() bool { return len(ls.live) > 0 || ls.AnyRests() }
+
+// AnyRests reports whether a lane rests, or once did.
+func (ls Lanes) AnyRests() bool { return ls.resting != nil }
+
+// Without returns the lanes with none of a builder's bids.
+func (ls Lanes) Without(builder auction.PublicKey) Lanes {
+	if at, found := search(ls.live, &builder); found {
+		ls.live = slices.Concat(ls.live[:at], ls.live[at+1:])
+	}
+	return ls
+}
+
+func (ls Lanes) with(lane *Register) Lanes {
+	if !lane.rests() {
+		return Lanes{inPlace(ls.live, lane), ls.resting}
+	}
+	return Lanes{ls.Without(lane.Top().Rank.Builder).live, ls.resting.with(lane)}
 }
 
 // Merge returns the lanes with a step added, and whether that changed them.
@@ -41,24 +81,22 @@ func (ls Lanes) Merge(step Step) (_ Lanes, changed bool) {
 	if step.Bid.IsCut() && !slices.ContainsFunc(lane.tops, func(s Step) bool { return compare(s, step) >= 0 && s.Deadline <= step.Deadline }) {
 		lane.tops, changed = append(lane.tops, step), true
 	}
-	if !changed {
+	if step.Batched && (lane.batched == nil || step.Bid.CompareInLane(lane.batched) > 0) {
+		lane.batched = step.Bid
+	} else if !changed {
 		return ls, false
 	}
-	at, found := ls.search(&step.Bid.Rank.Builder)
-	if ls = slices.Clone(ls); !found {
-		return slices.Insert(ls, at, &lane), true
-	}
-	ls[at] = &lane
-	return ls, true
+	lane.changedAt = step.MergedAt
+	return ls.with(&lane), changed
 }
 
 // Forget returns the lanes without the steps that had been replaced by the horizon.
 func (ls Lanes) Forget(horizon time.Duration) Lanes {
-	for i, lane := range ls {
+	for _, lane := range ls.live {
 		if len(lane.steps) > 1 && lane.steps[1].VisibleAt <= horizon {
-			ls = slices.Clone(ls)
-			ls[i] = new(lane.Clone())
-			ls[i].Forget(horizon)
+			lane = new(lane.Clone())
+			lane.Forget(horizon)
+			ls = ls.with(lane)
 		}
 	}
 	return ls
@@ -66,7 +104,7 @@ func (ls Lanes) Forget(horizon time.Duration) Lanes {
 
 // NextChange returns how long it is until some lane moves on a step or a lowering counts, if either is to come.
 func (ls Lanes) NextChange(asOf, now time.Duration) (wait time.Duration, pending bool) {
-	for _, lane := range ls {
+	for _, lane := range ls.live {
 		if due, moves := lane.NextChange(asOf, now); moves && (!pending || due < wait) {
 			wait, pending = due, true
 		}
@@ -84,14 +122,14 @@ func (ls Lanes) Replaced(bid *auction.Bid, now time.Duration) bool {
 
 // Outdate reports whether a builder's latest bid in an auction has passed, beats the given one and is past its deadline.
 func (ls Lanes) Outdate(key auction.Key, bid *auction.Bid, now time.Duration) bool {
-	return slices.ContainsFunc(ls, func(lane *Register) bool {
+	return slices.ContainsFunc(ls.live, func(lane *Register) bool {
 		top := lane.steps[len(lane.steps)-1]
 		stands := top.Bid.Key == key && !top.Bid.IsCut() && !top.Bid.Pledged && top.Lowered == nil && !top.PassedOver
 		return stands && top.Deadline <= now && (bid == nil || top.Bid.Rank.Beats(&bid.Rank))
 	})
 }
 
-// LaneName stands for a lane's top step in a pull. Keys and IDs are folded, as every pull has one for each lane.
+// LaneName stands for a lane's top step in a pull. Keys and IDs are folded, as every pull has one for each live lane.
 type LaneName struct {
 	Builder, ID [8]byte
 	Sequence    uint64
@@ -118,51 +156,47 @@ func nameOf(s Step) LaneName {
 	return name
 }
 
-// Summarize describes the lanes to a peer.
+// Summarize describes the live lanes to a peer.
 func (ls Lanes) Summarize() []LaneName {
-	names := make([]LaneName, len(ls))
-	for i, lane := range ls {
+	names := make([]LaneName, len(ls.live))
+	for i, lane := range ls.live {
 		names[i] = nameOf(lane.steps[len(lane.steps)-1])
 	}
 	return names
 }
 
-// Under returns the lanes whose tops are behind those of others.
-func (ls Lanes) Under(others Lanes) (under Lanes) {
-	for _, lane := range ls {
-		if top := lane.Top(); others.Of(top.Rank.Builder).Top().CompareInLane(top) > 0 {
-			under = append(under, lane)
-		}
-	}
-	return under
-}
-
-// SummarizeUnder describes the lanes as far as they are behind others.
+// SummarizeUnder describes the lanes as far as they are behind the live ones of others.
 func (ls Lanes) SummarizeUnder(others Lanes) (names []LaneName) {
-	for _, other := range others {
-		if builder := other.Top().Rank.Builder; ls.Of(builder).Top() == nil {
-			names = append(names, LaneName{Builder: fold(builder[:])})
+	for _, other := range others.live {
+		top := other.Top()
+		if steps := ls.Of(top.Rank.Builder).steps; len(steps) == 0 {
+			names = append(names, LaneName{Builder: fold(top.Rank.Builder[:])})
+		} else if own := steps[len(steps)-1]; top.CompareInLane(own.Bid) > 0 {
+			names = append(names, nameOf(own))
 		}
 	}
-	return append(names, ls.Under(others).Summarize()...)
+	return names
 }
 
-// Digest is the same for lanes that have the same tops.
-func (ls Lanes) Digest() (digest auction.Hash) {
+// Digest is the same for lanes whose live ones have the same tops.
+func Digest(all ...Lanes) (digest auction.Hash) {
 	hash := sha256.New()
-	for _, lane := range ls {
-		top := lane.Top()
-		hash.Write(binary.BigEndian.AppendUint64(slices.Concat(top.Rank.Builder[:], top.ID[:]), top.Sequence))
-		if top.Pledged {
-			hash.Write([]byte{1})
+	for _, ls := range all {
+		for _, lane := range ls.live {
+			top := lane.Top()
+			hash.Write(binary.BigEndian.AppendUint64(slices.Concat(top.Rank.Builder[:], top.ID[:]), top.Sequence))
+			if top.Pledged {
+				hash.Write([]byte{1})
+			}
 		}
+		hash.Write([]byte{2})
 	}
 	return auction.Hash(hash.Sum(nil))
 }
 
-// MissingFrom returns the steps that the summarized lanes may lack. Of two names for a lane, the first counts.
+// MissingFrom returns the steps of live lanes that the summarized ones may lack. Of two names for a lane, the first counts.
 func (ls Lanes) MissingFrom(tops []LaneName, depth Depth) (missing []Step) {
-	for _, lane := range ls {
+	for _, lane := range ls.live {
 		var theirs LaneName
 		builder := fold(lane.Top().Rank.Builder[:])
 		if at := slices.IndexFunc(tops, func(top LaneName) bool { return top.Builder == builder }); at >= 0 {

@@ -31,9 +31,9 @@ func TestLanesMergeInAnyOrderAndReconcile(t *testing.T) {
 			}
 			return into
 		}
-		half := merge(nil, steps[:6])
-		before, all := half.Digest(), merge(half, steps)
-		require.Equal(t, before, half.Digest(), "a merge changes no earlier value")
+		half := merge(register.Lanes{}, steps[:6])
+		before, all := register.Digest(half), merge(half, steps)
+		require.Equal(t, before, register.Digest(half), "a merge changes no earlier value")
 
 		for moment := range time.Duration(8) {
 			var want *auction.Bid
@@ -47,8 +47,8 @@ func TestLanesMergeInAnyOrderAndReconcile(t *testing.T) {
 			}
 			require.Equal(t, want, all.Forget(moment).Winner(key, &register.Register{}, moment, 0))
 		}
-		require.Empty(t, all.MissingFrom(merge(nil, steps).Summarize(), register.TopStep))
-		require.Equal(t, all.Digest(), merge(half, all.MissingFrom(half.Summarize(), register.TopStep)).Digest())
+		require.Empty(t, all.MissingFrom(merge(register.Lanes{}, steps).Summarize(), register.TopStep))
+		require.Equal(t, register.Digest(all), register.Digest(merge(half, all.MissingFrom(half.Summarize(), register.TopStep))))
 	}
 }
 

@@ -31,6 +31,10 @@ type Step struct {
 	Lowered *Lowering
 	// PassedOver is set while a replaceable bid may not be sold.
 	PassedOver bool
+	// Batched is set for a cut that came in a batch, by which gossip passes it on.
+	Batched bool
+	// MergedAt is the monotonic time at which it came to a lane.
+	MergedAt time.Duration
 }
 
 // covers reports whether there is no moment at which other would be served over s.
@@ -74,6 +78,9 @@ type Register struct {
 	floored bool
 	// tops has each step that was the best when it came. It only grows, so copies may share it.
 	tops []Step
+	// batched is the latest of a lane's cuts that came in a batch.
+	batched   *auction.Bid
+	changedAt time.Duration
 }
 
 // Merge adds a step and reports whether that changed what will be served.
@@ -187,7 +194,7 @@ func (r *Register) NextChange(asOf, now time.Duration) (wait time.Duration, pend
 
 // Clone returns a copy that shares nothing that changes.
 func (r *Register) Clone() Register {
-	return Register{steps: slices.Clone(r.steps), floored: r.floored, tops: slices.Clip(r.tops)}
+	return Register{steps: slices.Clone(r.steps), floored: r.floored, tops: slices.Clip(r.tops), batched: r.batched, changedAt: r.changedAt}
 }
 
 // Steps returns the staircase, lowest first. It is valid until the next change.

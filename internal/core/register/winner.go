@@ -20,13 +20,13 @@ func SlightlyBelow(v auction.Value) *big.Int {
 	return value.Sub(value, new(big.Int).Div(value, big.NewInt(50)))
 }
 
-// Lower returns the lanes with a lowering noted on its builder's steps of a sequence. Of several, the earliest counts.
+// Lower returns the lanes with a lowering noted on its builder's bids of a sequence. Of several, the earliest counts.
 func (ls Lanes) Lower(sequence uint64, news *Lowering) Lanes {
 	for i, step := range ls.Of(news.To.Builder).steps {
-		if step.Bid.Sequence == sequence && news.precedes(step.Lowered) {
-			at, _ := ls.search(&news.To.Builder)
+		if step.Bid.Sequence == sequence && !step.Bid.IsCut() && news.precedes(step.Lowered) {
+			at, _ := search(ls.live, &news.To.Builder)
 			ls = ls.withCopyOf(at)
-			ls[at].steps[i].Lowered = news
+			ls.live[at].steps[i].Lowered = news
 		}
 	}
 	return ls
@@ -34,11 +34,11 @@ func (ls Lanes) Lower(sequence uint64, news *Lowering) Lanes {
 
 // PassOver returns the lanes with just those bids passed over that a rule picks.
 func (ls Lanes) PassOver(picks func(*auction.Bid) bool) Lanes {
-	for at, lane := range ls {
+	for at, lane := range ls.live {
 		for i, step := range lane.steps {
 			if !step.Bid.IsCut() && picks(step.Bid) != step.PassedOver {
 				ls = ls.withCopyOf(at)
-				ls[at].steps[i].PassedOver = !step.PassedOver
+				ls.live[at].steps[i].PassedOver = !step.PassedOver
 			}
 		}
 	}
@@ -46,8 +46,8 @@ func (ls Lanes) PassOver(picks func(*auction.Bid) bool) Lanes {
 }
 
 func (ls Lanes) withCopyOf(at int) Lanes {
-	ls = slices.Clone(ls)
-	ls[at] = new(ls[at].Clone())
+	ls.live = slices.Clone(ls.live)
+	ls.live[at] = new(ls.live[at].Clone())
 	return ls
 }
 
@@ -64,12 +64,12 @@ type Moment struct {
 // Best returns the best of an auction's firm winner and its lanes' bids. One that has made way wins only if there is no other.
 func (ls Lanes) Best(key auction.Key, firm *Register, at Moment) *auction.Bid {
 	best, spare := at.Head(firm).Bid, (*auction.Bid)(nil)
-	for _, lane := range ls {
+	for _, lane := range ls.live {
 		step := at.Head(lane)
 		succeeds := func(r *Register) bool { return r.succeeds(step, at) }
 		switch {
 		case Compare(step.Bid, best) <= 0 || step.Bid.IsCut() || step.PassedOver || step.Bid.Key != key:
-		case step.Lowered == nil || !at.Reached(step.Lowered.From) || !succeeds(firm) && !slices.ContainsFunc(ls, succeeds):
+		case step.Lowered == nil || !at.Reached(step.Lowered.From) || !succeeds(firm) && !slices.ContainsFunc(ls.live, succeeds):
 			best = step.Bid
 		case Compare(step.Bid, spare) > 0:
 			spare = step.Bid

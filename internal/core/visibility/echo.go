@@ -69,7 +69,7 @@ func (t *Table) outlookOf(a *window.Auction, until message.Milli) outlook {
 		}
 		switch step := (register.Step{Bid: e.bid, VisibleAt: e.date.At.Time()}); {
 		case e.bid.Replaceable():
-			for _, s := range append(t.window.Ceilings(a.Key).Cuts(step), t.Mark(step)) {
+			for _, s := range append(t.window.Ceilings(a.Key, e.bid.Rank.Builder).Cuts(step), t.Mark(step)) {
 				o.lanes, _ = o.lanes.Merge(s)
 			}
 		case e.bid.Key == a.Key:
@@ -79,8 +79,8 @@ func (t *Table) outlookOf(a *window.Auction, until message.Milli) outlook {
 			o.firm.Merge(step)
 		}
 	}
-	if len(o.lanes) > 0 && a.Key.Slot < t.VouchesFrom() {
-		o.lanes = nil // it may have forgotten a cut that it voted for, and relays take its echo as proof that there was none
+	if o.lanes.Any() && a.Key.Slot < t.VouchesFrom() {
+		o.lanes = register.Lanes{} // it may have forgotten a cut that it voted for, and relays take its echo as proof that there was none
 	}
 	return o
 }

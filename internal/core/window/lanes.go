@@ -10,43 +10,49 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 )
 
+// sweepBeat is how often ceilings are forgotten. Every builder may have some.
+const sweepBeat = 100 * time.Millisecond
+
 // Parent is what the auctions on one slot and parent share.
 type Parent struct {
 	Key   auction.Key
 	Lanes register.Lanes
 	// Unpledged are the lanes as they would be had no bid been pledged.
 	Unpledged register.Lanes
-	Ceilings  register.Ceilings
 	// FatesTold is set once the relay has said when each bid was replaced.
 	FatesTold bool
 
 	// past has each builder's steps for the whole slot, where the lanes keep only the latest.
 	past     map[auction.PublicKey]*register.Register
-	digested register.Lanes
-	digest   auction.Hash
+	batches  batches
+	ceilings map[auction.PublicKey]register.Ceilings
+	// nextSweep is when it next looks for ceilings to forget.
+	nextSweep time.Duration
+	digested  [2]register.Lanes
+	digest    *auction.Hash
 }
 
-// Digest returns that of the lanes and ceilings.
-func (p *Parent) Digest() auction.Hash {
-	if all := append(slices.Clip(p.Lanes), p.Unpledged.Under(p.Lanes)...); !slices.Equal(p.digested, all) {
-		p.digested, p.digest = all, all.Digest()
+// Digest returns that of the live lanes.
+func (p *Parent) Digest() *auction.Hash {
+	if p.digest == nil || !slices.Equal(p.digested[0].Live(), p.Lanes.Live()) || !slices.Equal(p.digested[1].Live(), p.Unpledged.Live()) {
+		p.digested, p.digest = [2]register.Lanes{p.Lanes, p.Unpledged}, new(register.Digest(p.Lanes, p.Unpledged))
 	}
-	return p.Ceilings.AddTo(p.digest)
+	return p.digest
 }
 
 // Merge takes in a step or a ceiling, with the cuts that ceilings then call for, and reports whether that changed anything.
 func (p *Parent) Merge(step register.Step) (changed bool) {
 	var cuts []register.Step
-	if step.Bid.IsCeiling() {
-		p.Ceilings, changed = p.Ceilings.Merge(step)
-		builder := step.Bid.Rank.Builder
+	if builder := step.Bid.Rank.Builder; step.Bid.IsCeiling() {
+		p.ceilings[builder], changed = p.ceilings[builder].Merge(step)
 		for _, held := range slices.Concat(p.Lanes.Of(builder).Steps(), p.Unpledged.Of(builder).Steps()) {
-			cuts = append(cuts, p.Ceilings.Cuts(held)...)
+			cuts = append(cuts, p.ceilings[builder].Cuts(held)...)
 		}
 	} else {
-		changed, cuts = p.mergeStep(step), p.Ceilings.Cuts(step)
+		changed, cuts = p.mergeStep(step), p.ceilings[builder].Cuts(step)
 	}
 	for _, cut := range cuts {
+		cut.MergedAt = step.MergedAt
 		changed = p.mergeStep(cut) || changed
 	}
 	return changed
@@ -90,7 +96,15 @@ func (p *Parent) mergeStep(step register.Step) (changed bool) {
 // Forget drops what has had no bearing on the winner since the horizon.
 func (p *Parent) Forget(horizon, now time.Duration) {
 	p.Change(func(ls register.Lanes) register.Lanes { return ls.Forget(horizon) })
-	p.Ceilings = p.Ceilings.Forget(p.Unpledged, horizon, now)
+	if now < p.nextSweep {
+		return
+	}
+	p.nextSweep = now + sweepBeat
+	for builder, ceilings := range p.ceilings {
+		if p.ceilings[builder] = ceilings.Forget(p.Unpledged, horizon, now); len(p.ceilings[builder]) == 0 {
+			delete(p.ceilings, builder)
+		}
+	}
 }
 
 // Change does the same to both sets of lanes.
@@ -105,7 +119,7 @@ func (w *Window) Parents() []*Parent { return w.parents }
 func (w *Window) Parent(key auction.Key) *Parent {
 	p := w.findParent(key)
 	if p == nil {
-		p = &Parent{Key: key.Bare()}
+		p = &Parent{Key: key.Bare(), ceilings: map[auction.PublicKey]register.Ceilings{}, nextSweep: w.host.Now}
 		w.parents = append(w.parents, p)
 	}
 	return p
@@ -123,7 +137,7 @@ func (w *Window) Lanes(key auction.Key) register.Lanes {
 	if p := w.findParent(key); p != nil {
 		return p.Lanes
 	}
-	return nil
+	return register.Lanes{}
 }
 
 // Unpledged is Lanes without the pledges.
@@ -131,13 +145,13 @@ func (w *Window) Unpledged(key auction.Key) register.Lanes {
 	if p := w.findParent(key); p != nil {
 		return p.Unpledged
 	}
-	return nil
+	return register.Lanes{}
 }
 
-// Ceilings returns those on a key's slot and parent.
-func (w *Window) Ceilings(key auction.Key) register.Ceilings {
+// Ceilings returns a builder's on a key's slot and parent.
+func (w *Window) Ceilings(key auction.Key, builder auction.PublicKey) register.Ceilings {
 	if p := w.findParent(key); p != nil {
-		return p.Ceilings
+		return p.ceilings[builder]
 	}
 	return nil
 }

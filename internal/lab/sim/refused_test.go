@@ -251,12 +251,18 @@ func TestABuilderThatRaisesPastALimitKeepsItsBidAndSwellsNoPull(t *testing.T) {
 			s.offer(last, []*relay{entry, s.follower(tokyo)}[i%2])
 			s.runFor(5 * ms)
 			for _, state := range s.voters(euWest)[0].checkpoint.States {
-				most = max(most, len(state.Steps))
+				steps := len(state.Steps)
+				for _, cuts := range state.Cuts {
+					for _, batch := range cuts.Batches {
+						steps += len(batch.Cuts)
+					}
+				}
+				most = max(most, steps)
 			}
 		}
 		s.settleOn(key, kept)
 		require.Equal(t, unfitTrace, last.refusal)
-		require.Less(t, most, 2*16*5, "a pull names each step")
+		require.Less(t, most, 2*16*5, "a relay that starts is sent each step")
 	})
 }
 

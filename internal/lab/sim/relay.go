@@ -249,7 +249,7 @@ func (p *process) perform(effect host.Effect) {
 	case replication.Persist:
 		p.persist(e)
 	case membership.Checkpoint:
-		p.checkpoint = e.Checkpoint
+		p.checkpoint = e.After(p.checkpoint)
 	case membership.Save:
 		p.saveRosters(e)
 	case recovery.PutBack:

@@ -122,7 +122,7 @@ func TestARelayThatMissesACutServesNoDateThatItCovers(t *testing.T) {
 		key := s.open(1)
 		floor := s.save(key, 50, euWest)
 		s.settleOn(key, s.store(key, 100, 2, s.follower(tokyo)))
-		s.storm(weather{loss: 1, kinds: []reflect.Type{reflect.TypeFor[*message.Stored]()}}, 3*time.Second)
+		s.storm(weather{loss: 1, kinds: []reflect.Type{reflect.TypeFor[*message.Stored](), reflect.TypeFor[*message.Batches]()}}, 3*time.Second)
 		s.after(100*ms, func() { s.partition(in(tokyo), 400*ms) })
 		_, code := s.replace(key, 1, 2, s.follower(usEast))
 		require.Equal(t, auction.NotNeeded, code)

@@ -20,6 +20,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -127,10 +128,12 @@ func open(files vfs.FS, path, marker, volatile string, owner []byte) (*Dir, Cont
 		d.version.Records = append(d.version.Records, found.Records[i].Recovery)
 	}
 	if doubt == "" && (last.Run == remembered.Run || last.Run == remembered.Next) {
-		found.Checkpoint = decodeCheckpoint(remembered.Checkpoint)
+		found.Checkpoint = decodeCheckpoint(remembered)
 	}
 	if found.Checkpoint != nil {
-		d.memory.inherit(image{Run: last.Run, Generation: last.Generation, Next: d.run, Checkpoint: remembered.Checkpoint})
+		inherited := remembered
+		inherited.Run, inherited.Generation, inherited.Next = last.Run, last.Generation, d.run
+		d.memory.inherit(inherited)
 	}
 	d.generation = max(last.Generation, remembered.Generation)
 	if d.marker, err = os.Open(marker); err != nil {
@@ -169,17 +172,24 @@ func (d *Dir) Save(records []membership.Record) error {
 	return d.seal(next)
 }
 
-// Checkpoint replaces the last checkpoint. It touches only memory, so it never waits for the disk.
+// Checkpoint replaces or continues the last checkpoint. It touches only memory, so it never waits for the disk.
 func (d *Dir) Checkpoint(checkpoint *message.Checkpoint) {
-	d.memory.setCheckpoint(codec.Marshal(checkpoint))
+	if checkpoint.Continues {
+		d.memory.addSequel(codec.Marshal(checkpoint))
+	} else {
+		d.memory.setCheckpoint(codec.Marshal(checkpoint))
+	}
 }
 
-func decodeCheckpoint(data []byte) *message.Checkpoint {
-	var checkpoint message.Checkpoint
-	if codec.Unmarshal(data, &checkpoint) != nil {
-		return nil
+func decodeCheckpoint(remembered image) (whole *message.Checkpoint) {
+	for _, data := range slices.Concat([][]byte{remembered.Checkpoint}, remembered.sequels) {
+		var checkpoint message.Checkpoint
+		if codec.Unmarshal(data, &checkpoint) != nil {
+			return nil
+		}
+		whole = checkpoint.After(whole)
 	}
-	return &checkpoint
+	return whole
 }
 
 // Close leaves the last checkpoint in the machine's memory. The relay must have stopped voting.

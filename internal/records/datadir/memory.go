@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -32,6 +33,9 @@ type image struct {
 	Checkpoint []byte
 	// Next is a run that is starting from this checkpoint, and may have sealed the folder but has not voted.
 	Next string
+
+	// sequels are the checkpoints that continue it. Each is a frame of the file, so that it is written alone.
+	sequels [][]byte
 }
 
 // memory keeps an image in a file in shared memory. It may lose the image, which costs
@@ -45,6 +49,8 @@ type memory struct {
 	file   *os.File
 	buffer []byte
 	closed bool
+	// end is where the next sequel goes, or zero if the file must be written whole.
+	end int64
 }
 
 // openMemory also returns what the last run left, or else the zero image.
@@ -112,43 +118,86 @@ func (m *memory) setSeal(run string, generation uint64) {
 
 // inherit keeps the last run's checkpoint good for as long as this run has made none, however soon it is killed.
 func (m *memory) inherit(last image) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.image = last
-	m.setCheckpoint(last.Checkpoint)
+	m.write()
 }
 
 func (m *memory) setCheckpoint(checkpoint []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.image.Checkpoint = checkpoint
-	if m.file == nil && m.path != "" && !m.closed {
-		// If this fails, the file that is there names an earlier run, and so is not resumed from.
-		m.file, _ = os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE, 0o600)
-	}
-	if m.file != nil {
+	m.image.Checkpoint, m.image.sequels = checkpoint, nil
+	m.write()
+}
+
+func (m *memory) addSequel(sequel []byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.image.sequels = append(m.image.sequels, sequel); m.end > 0 && m.file != nil {
+		m.writeFrames(appendFrame(m.buffer[:0], sequel), m.end)
+	} else {
 		m.write()
 	}
 }
 
-// write replaces the image in place, behind its length and checksum.
+// write replaces the image in place.
 func (m *memory) write() {
-	m.buffer = codec.Append(append(m.buffer[:0], make([]byte, headerSize)...), &m.image)
-	body := m.buffer[headerSize:]
-	binary.BigEndian.PutUint32(m.buffer, uint32(len(body))) //nolint:gosec // a few kilobytes
-	binary.BigEndian.PutUint32(m.buffer[4:], crc32.ChecksumIEEE(body))
-	if _, err := m.file.WriteAt(m.buffer, 0); err != nil && m.file.Truncate(0) != nil {
-		panic(fmt.Sprintf("cannot replace or erase the checkpoint, and so must not vote: %v", err))
+	if m.file == nil && m.path != "" && !m.closed {
+		// If this fails, the file that is there names an earlier run, and so is not resumed from.
+		m.file, _ = os.OpenFile(m.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	}
+	if m.file == nil {
+		return
+	}
+	frames := appendFrame(m.buffer[:0], codec.Marshal(&m.image))
+	for _, sequel := range m.image.sequels {
+		frames = appendFrame(frames, sequel)
+	}
+	m.writeFrames(frames, 0)
+}
+
+// appendFrame adds a body behind its length and checksum. That is inverted, since the releases would read the first frame alone.
+func appendFrame(frames, body []byte) []byte {
+	frames = binary.BigEndian.AppendUint32(frames, uint32(len(body))) //nolint:gosec // a few megabytes
+	return append(binary.BigEndian.AppendUint32(frames, ^crc32.ChecksumIEEE(body)), body...)
+}
+
+// writeFrames ends them with an empty header, since older ones may follow.
+func (m *memory) writeFrames(frames []byte, at int64) {
+	m.end, m.buffer = at+int64(len(frames)), frames
+	m.buffer = append(m.buffer, make([]byte, headerSize)...)
+	if _, err := m.file.WriteAt(m.buffer, at); err != nil {
+		if m.end = 0; m.file.Truncate(0) != nil {
+			panic(fmt.Sprintf("cannot replace or erase the checkpoint, and so must not vote: %v", err))
+		}
 	}
 }
 
+// decodeImage returns none unless every frame is whole: a later one may have had a vote.
 func decodeImage(data []byte) (decoded image) {
-	if len(data) < headerSize {
+	body, inverted, data := cutFrame(data)
+	if body == nil || codec.Unmarshal(body, &decoded) != nil {
 		return image{}
 	}
-	body := data[headerSize:min(len(data), headerSize+int(binary.BigEndian.Uint32(data)))]
-	if crc32.ChecksumIEEE(body) != binary.BigEndian.Uint32(data[4:]) || codec.Unmarshal(body, &decoded) != nil {
-		return image{}
+	for inverted && !bytes.HasPrefix(data, make([]byte, headerSize)) {
+		if body, inverted, data = cutFrame(data); !inverted {
+			return image{}
+		}
+		decoded.sequels = append(decoded.sequels, body)
 	}
 	return decoded
+}
+
+func cutFrame(data []byte) (body []byte, inverted bool, rest []byte) {
+	if len(data) < headerSize || uint64(len(data)-headerSize) < uint64(binary.BigEndian.Uint32(data)) {
+		return nil, false, nil
+	}
+	end := headerSize + int(binary.BigEndian.Uint32(data))
+	if sum, stated := crc32.ChecksumIEEE(data[headerSize:end]), binary.BigEndian.Uint32(data[4:]); sum == stated || ^sum == stated {
+		return data[headerSize:end], sum != stated, data[end:]
+	}
+	return nil, false, nil
 }
 
 func (m *memory) close() error {
