@@ -168,7 +168,7 @@ func (a *Admission) Tick() {
 				a.evict(q.key, nil, refusal)
 			}
 		}
-		a.dropReplaced(func(*waiting) bool { return true })
+		a.sweepReplaced()
 		a.expire()
 		a.setSlowAside()
 		a.advanceAll()

@@ -90,7 +90,7 @@ type queue struct {
 	lanes map[*account]*lane
 	heads [classes]*offers
 	// replaceable has those that are not firm, checked or not. They are never in valid or heads.
-	replaceable []*waiting
+	replaceable bench
 	// A firm offer has wanted a grant since firmSince. urgent says whether the last contender was.
 	firmSince time.Duration
 	urgent    bool
@@ -161,7 +161,7 @@ func (a *Admission) add(q *queue, w *waiting) {
 		return
 	}
 	if w.Sequence != 0 {
-		q.replaceable = append(q.replaceable, w)
+		q.replaceable.add(w)
 	}
 	if q.waiting++; w.upload != nil {
 		if w.Sequence == 0 {
@@ -188,7 +188,7 @@ func (a *Admission) remove(w *waiting) {
 		return
 	}
 	if w.Sequence != 0 {
-		q.replaceable = slices.DeleteFunc(q.replaceable, func(other *waiting) bool { return other == w })
+		q.replaceable.remove(w)
 	}
 	if q.waiting--; w.upload != nil {
 		q.valid.Delete(w)

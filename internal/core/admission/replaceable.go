@@ -17,7 +17,32 @@ const (
 	benchLimit = time.Second
 	// floorPatience is how long the best firm bid lets better replaceable ones have the region's grants.
 	floorPatience = 200 * time.Millisecond
+	// sweepBeat is how often the waiting offers are searched for those that were replaced at other relays.
+	sweepBeat = 50 * time.Millisecond
 )
+
+// bench is an auction's replaceable offers. Every builder may have one, so no offer or grant walks them all.
+type bench struct {
+	byRank    *offers
+	of        map[auction.PublicKey][]*waiting
+	nextSweep time.Duration
+}
+
+func (b *bench) add(w *waiting) {
+	if b.byRank == nil {
+		b.byRank, b.of, b.nextSweep = newOffers(rankOrder), map[auction.PublicKey][]*waiting{}, w.arrived
+	}
+	b.byRank.ReplaceOrInsert(w)
+	b.of[w.Rank.Builder] = append(b.of[w.Rank.Builder], w)
+}
+
+func (b *bench) remove(w *waiting) {
+	b.byRank.Delete(w)
+	builder := w.Rank.Builder
+	if b.of[builder] = slices.DeleteFunc(b.of[builder], func(other *waiting) bool { return other == w }); len(b.of[builder]) == 0 {
+		delete(b.of, builder)
+	}
+}
 
 // replace has an offer take the place of its builder's earlier ones, or else refuses it.
 func (a *Admission) replace(offer *Offer) (taken bool) {
@@ -33,7 +58,9 @@ func (a *Admission) replace(offer *Offer) (taken bool) {
 	}
 	switch {
 	case refusal == nil:
-		a.dropReplaced(func(w *waiting) bool { return w.Rank.Builder == offer.Rank.Builder })
+		for _, q := range a.queues {
+			a.dropReplaced(slices.Clone(q.replaceable.of[offer.Rank.Builder]))
+		}
 	case offer.Authenticated && over == nil:
 		a.config.Lanes.Decline(replacement, refusal)
 	default:
@@ -58,13 +85,25 @@ func (a *Admission) isReplaced(offer *Offer) bool {
 }
 
 // dropReplaced answers those of some waiting offers whose place has been taken.
-func (a *Admission) dropReplaced(some func(*waiting) bool) {
+func (a *Admission) dropReplaced(some []*waiting) {
+	for _, w := range some {
+		if a.isReplaced(&w.Offer) {
+			a.remove(w)
+			a.refuse(lanes.Replaced, w)
+		}
+	}
+}
+
+func (a *Admission) sweepReplaced() {
 	for _, q := range a.queues {
-		for _, w := range slices.Backward(q.replaceable) {
-			if some(w) && a.isReplaced(&w.Offer) {
-				a.remove(w)
-				a.refuse(lanes.Replaced, w)
-			}
+		if b := &q.replaceable; len(b.of) > 0 && a.Due(b.nextSweep) {
+			all := make([]*waiting, 0, b.byRank.Len())
+			b.byRank.Ascend(func(w *waiting) bool {
+				all = append(all, w)
+				return true
+			})
+			b.nextSweep = a.Now + sweepBeat
+			a.dropReplaced(all)
 		}
 	}
 }
@@ -83,18 +122,23 @@ func (a *Admission) contender(q *queue) (best *waiting) {
 	} else if q.firmSince = min(q.firmSince, a.Now); a.Now-q.firmSince >= floorPatience && a.config.Window.Lanes(q.key).Any() {
 		q.urgent = true
 	}
-	if len(q.replaceable) == 0 {
+	if len(q.replaceable.of) == 0 {
 		return best
 	}
 	field, bar := a.config.Lanes.Field(q.key), a.config.Replicator.Bar(q.key)
-	for _, w := range q.replaceable {
-		believed := w.upload != nil || !w.account.busy() && w.account.credit.good(a.Now)
-		if !believed || bar.Beats(&w.Rank) || !field.Wants(&w.Rank, w.Sequence) {
-			continue
+	q.replaceable.byRank.Descend(func(w *waiting) bool {
+		if bar.Beats(&w.Rank) || field.Excludes(&w.Rank) {
+			return false
 		}
-		if urgent := field.Lacks(w.Rank.Builder); best == nil || urgent && !q.urgent || urgent == q.urgent && w.Rank.Beats(&best.Rank) {
+		believed := w.upload != nil || !w.account.busy() && w.account.credit.good(a.Now)
+		if !believed || !field.Wants(&w.Rank, w.Sequence) || a.isReplaced(&w.Offer) {
+			return true
+		}
+		urgent := field.Lacks(w.Rank.Builder)
+		if best == nil || urgent && !q.urgent || urgent == q.urgent && w.Rank.Beats(&best.Rank) {
 			best, q.urgent = w, urgent
 		}
-	}
+		return !urgent && field.IsShort() // a lower one may be urgent
+	})
 	return best
 }

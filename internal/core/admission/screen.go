@@ -190,6 +190,8 @@ func (a *Admission) expire() {
 		switch a.remove(w); {
 		case w.queue == nil:
 			a.refuse(cmp.Or(a.config.Gossip.WhyUnplaced(w.Key, w.ParentRoot, &w.Rank), unannounced), w)
+		case a.isReplaced(&w.Offer):
+			a.refuse(lanes.Replaced, w)
 		case w.Sequence != 0 && !a.isNeeded(w):
 			a.refuse(lanes.NotNeeded, w)
 		case w.Sequence != 0 && a.Now < w.arrived+waitLimit:

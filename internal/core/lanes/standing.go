@@ -131,7 +131,10 @@ func (f Field) Wants(rank *auction.Rank, sequence uint64) bool {
 	return latest == nil || latest.Sequence <= sequence
 }
 
+// IsShort reports whether the auction has no runner-up.
+func (f Field) IsShort() bool { return len(f.leaders) < keep }
+
 // Lacks reports whether an auction needs a builder's bid in order to have a runner-up.
 func (f Field) Lacks(builder auction.PublicKey) bool {
-	return len(f.leaders) < keep && !f.isLedBy(&builder)
+	return f.IsShort() && !f.isLedBy(&builder)
 }
