@@ -1036,3 +1036,10 @@ These await a second reader. No mutant was dropped, and no rule proved redundant
 - `TestYieldHoldsCopiesBack` is deleted with the machine's `Yield`: audits no longer wait.
 - `TestABurstOfBidsStopsARefillWithinARoundTrip` had last copies, which must no longer stop. With the same sizes and limits it is now `TestABurstStopsTheCopiesOfBidsAtNoRiskWithinARoundTrip`.
 - Two tests of `repairer` that pause a refill of last copies to set their scene now call `MakeWay` in place of `Yield`.
+
+## Awaiting a second reader: many builders
+
+- `TestABuilderThatRaisesPastALimitKeepsItsBidAndSwellsNoPull` also counts the cuts in batches, where ceilings now are. Its limit is the same.
+- `TestARelayThatMissesACutServesNoDateThatItCovers` also loses `Batches`, in which cuts are now pushed.
+- `TestLanesMergeInAnyOrderAndReconcile` and `TestTheLanesOfManyBuildersDoNotTravelAsBulk` call renamed functions.
+- Four of the lanes' mutants point at where their rules now are. "A reply has the ceilings that its asker lacks" now empties the batches of them.
