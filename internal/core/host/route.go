@@ -90,15 +90,22 @@ func (h *Host) Broadcast(to []roster.RelayID, m message.Message) {
 }
 
 // Canvass sends a question to the voters that have not answered it. A retry
-// also tries a detour to each.
+// also tries a detour to each, mostly through a far voter that has answered, since the first link of that is known to work.
 func (h *Host) Canvass(m message.Message, answered func(roster.RelayID) bool, retry bool) {
 	silent := slices.DeleteFunc(slices.Clone(h.Roster.AllVoters()), answered)
 	h.Broadcast(silent, m)
 	if !retry {
 		return
 	}
+	reached := slices.DeleteFunc(slices.Clone(h.Roster.AllVoters()), func(id roster.RelayID) bool {
+		return !answered(id) || h.Roster.RegionOf(id) == h.Self.Region
+	})
 	for _, voter := range silent {
-		if way := h.Detour(voter); way.Hop != voter {
+		way := h.Detour(voter)
+		if len(reached) > 0 && voter != h.Self.ID && h.Random.IntN(3) > 0 {
+			way.Hop = reached[h.Random.IntN(len(reached))]
+		}
+		if way.Hop != voter {
 			h.Send(way, m)
 		}
 	}

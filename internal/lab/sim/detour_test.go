@@ -139,3 +139,18 @@ func TestARegionDeliversInASecondThroughItsOnlyLink(t *testing.T) {
 		})
 	}
 }
+
+// A detour through any voter finds the only link one time in five, which is too seldom on some seeds.
+func TestARetryGoesRoundByAVoterThatHasAnswered(t *testing.T) {
+	sideBySide(t)
+	for seed := range uint64(30) {
+		w := newWorld(storyShape(), newDice(seed), Trace{})
+		w.startAll()
+		w.runUntil(0)
+		s := story{w, t}
+		signed := s.blockToSend()
+		s.cutBothWays(in(tokyo), in(usEast, euWest, euNorth))
+		s.awaitDelivery(s.deliver(signed, s.follower(tokyo), true))
+		require.Empty(t, w.violations)
+	}
+}
