@@ -1043,3 +1043,8 @@ These await a second reader. No mutant was dropped, and no rule proved redundant
 - `TestARelayThatMissesACutServesNoDateThatItCovers` also loses `Batches`, in which cuts are now pushed.
 - `TestLanesMergeInAnyOrderAndReconcile` and `TestTheLanesOfManyBuildersDoNotTravelAsBulk` call renamed functions.
 - Four of the lanes' mutants point at where their rules now are. "A reply has the ceilings that its asker lacks" now empties the batches of them.
+
+## Two stories' set-up (awaits a second reader)
+
+`TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver` and `TestABlockBidOnceGetsItsValueOnceIntactVotersAreBack` each failed on 2 of 10 other pairs of seeds, at the line that says the row or its value is still missing.
+A node had shown the block before the faults began. Their block now takes 700 ms to import, and they pass on 16 of 16. No assertion changed.

@@ -15,6 +15,7 @@ import (
 func TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver(t *testing.T) {
 	tell(t, func(s story) {
 		signed := s.blockToSend()
+		signed.importTime = 700 * ms // or a node may show it before the faults
 		s.publishAndDie(signed)
 		for _, r := range s.relays {
 			s.stallFeed(r, 6*s.slotDuration)
@@ -208,6 +209,7 @@ func TestNoValueIsStatedIfTheSignedBidsHoldersAreWiped(t *testing.T) {
 func TestABlockBidOnceGetsItsValueOnceIntactVotersAreBack(t *testing.T) {
 	tell(t, func(s story) {
 		signed := s.blockToSend()
+		signed.importTime = 700 * ms // or a node may show it before the faults
 		s.partition(in(euNorth, tokyo), 12*s.slotDuration)
 		s.publishAndDie(signed)
 		stopping(powerLoss).strike(s.world, in(euNorth, tokyo).others, ms)
