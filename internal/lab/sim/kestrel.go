@@ -32,6 +32,8 @@ type Trial struct {
 	AccessLists bool
 	// Fast gives the relays cheap packets and a core to spare.
 	Fast bool
+	// Tenants has other programs stall the machines.
+	Tenants bool
 	// Shortage is what the machines lack.
 	Shortage Shortage
 	Seed     uint64
@@ -44,6 +46,8 @@ type Figures struct {
 	// better one. Final is the mean for the slots' winners. Missed counts those that never got there.
 	Median, P90, P99, Final time.Duration
 	Missed                  int
+	// Middle and MiddleP99 are the same until most relays would, which no stall of a few can delay by itself.
+	Middle, MiddleP99 time.Duration
 	// Uploads is how many bids were uploaded in a slot, and FarBytes how much of their payloads went between regions.
 	Uploads, FarBytes int
 	// Agreement is the share of polls in which every relay named one winner.
@@ -88,7 +92,9 @@ func (t Trial) Run() (Figures, error) {
 	m := &meter{world: w, trial: t, sentAt: map[int]time.Duration{}, reached: map[*bid]int{}, sent: make([]int, len(w.relays))}
 	w.ledger.onLeading = m.noteLeading
 	w.play(func() {
-		w.startAll()
+		if w.startAll(); t.Tenants {
+			w.shareHosts(t.Seed)
+		}
 		for slot := range auction.Slot(t.Slots) {
 			m.runSlot(slot+1, source.Bids(slot+1+t.Skip))
 		}
@@ -114,7 +120,7 @@ type meter struct {
 	// measured are the relays that live through the slot.
 	measured group
 
-	times, waits   []time.Duration
+	times, middles, waits   []time.Duration
 	finals, bursts time.Duration
 	missed, split  int
 	sent           []int
@@ -239,8 +245,13 @@ func (m *meter) noteLeading(p *process, leader *bid) {
 	m.sights[p.ID] = append(m.sights[p.ID], leaders.Sight{At: m.now + m.costs.hop, Leader: m.offerOf[leader]})
 	for passed := &m.passed[p.ID]; *passed < len(m.records) && !m.records[*passed].Rank.Beats(&leader.Rank); *passed++ {
 		record := m.records[*passed]
-		if m.reached[record]++; m.reached[record] == len(m.list(m.measured)) {
-			m.times = append(m.times, m.now+m.costs.hop-record.offeredAt)
+		m.reached[record]++
+		took, relays := m.now+m.costs.hop-record.offeredAt, len(m.list(m.measured))
+		if m.reached[record] == relays/2+1 {
+			m.middles = append(m.middles, took)
+		}
+		if m.reached[record] == relays {
+			m.times = append(m.times, took)
 		}
 	}
 }
@@ -252,6 +263,9 @@ func (m *meter) figures() Figures {
 	f.Agreement = 1 - float64(m.split)/float64(slots*pollsPerBurst)
 	if slices.Sort(m.times); len(m.times) > 0 {
 		f.Median, f.P90, f.P99 = m.times[len(m.times)/2], m.times[len(m.times)*9/10], m.times[len(m.times)*99/100]
+	}
+	if slices.Sort(m.middles); len(m.middles) > 0 {
+		f.Middle, f.MiddleP99 = m.middles[len(m.middles)/2], m.middles[len(m.middles)*99/100]
 	}
 	if slices.Sort(m.waits); len(m.waits) > 0 {
 		f.Wait, f.WaitP99 = m.waits[len(m.waits)/2], m.waits[len(m.waits)*99/100]

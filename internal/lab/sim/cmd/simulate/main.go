@@ -105,6 +105,7 @@ type kestrelCmd struct {
 	Simulation time.Duration `help:"The longest that a block simulator takes."`
 	Outages    bool          `help:"Have each region in turn die in the middle of a burst."`
 	Fast       bool          `help:"Model relays that share one large machine, and not small machines of their own."`
+	Tenants    bool          `help:"Have other tenants stall the machines, a tenth of them for 30 to 65% of the time."`
 	Mbit       int           `help:"Slow each interface to this rate."`
 	CoreShare  int           `help:"Have so many relays share the cores that one should have."`
 	Sync       time.Duration `help:"Have each sync take this long."`
@@ -125,7 +126,7 @@ func (c *kestrelCmd) Run() error {
 			return fmt.Errorf("%d relays do not fill %d equal regions", relays, regions)
 		}
 		trial := sim.Trial{Traffic: s.Traffic, RelaysPerRegion: relays / regions, Slots: max(c.Slots, 1), Loss: s.Network.Loss, Simulation: c.Simulation, Outages: c.Outages, Seed: c.Seed}
-		trial.AccessLists, trial.Fast, trial.Skip = s.Chain.HasGloas(), c.Fast, auction.Slot(c.Skip)
+		trial.AccessLists, trial.Fast, trial.Tenants, trial.Skip = s.Chain.HasGloas(), c.Fast, c.Tenants, auction.Slot(c.Skip)
 		trial.Shortage = sim.Shortage{Mbit: c.Mbit, CoreShare: c.CoreShare, Sync: c.Sync, VolumeMB: c.VolumeMB}
 		f, err := trial.Run()
 		if err != nil {
@@ -135,6 +136,8 @@ func (c *kestrelCmd) Run() error {
 			f.Final.Milliseconds(), f.Missed, f.Uploads, f.FarBytes/1e6, f.Agreement, f.Wait.Milliseconds(), f.WaitP99.Milliseconds(), f.Voter, f.BusiestVoter, f.Follower, f.BusiestFollower)
 		if s.Traffic.Replacing {
 			fmt.Print(&f.Replacing)
+		} else if c.Tenants {
+			fmt.Printf("middle %4d %9d\n", f.Middle.Milliseconds(), f.MiddleP99.Milliseconds())
 		}
 		if len(f.Violations) > 0 {
 			return errors.New(f.Violations[0].String())
