@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
@@ -44,7 +46,8 @@ func (d *Devnet) breakWith(ctx context.Context, f *scenario.Fault, c cast) (Heal
 		return d.freeze(relays)
 	case scenario.Starve:
 		return d.recorded(history.Fault{Kind: history.Starve, Relays: relays.names()}, func() (Heal, error) {
-			return healAll(each(relays, func(r *Relay) func() { return r.process.starve() })...), nil
+			share, longestStop := cmp.Or(f.Loss, 0.75), cmp.Or(f.By.Duration, 36*time.Millisecond)
+			return healAll(each(relays, func(r *Relay) func() { return r.process.starve(share, longestStop) })...), nil
 		})
 	case scenario.SlowDisk:
 		return d.inject(ctx, history.Fault{Kind: history.SlowDisk, Delay: f.By.Duration}, relays, func(i *injected, sign int64) { i.DiskDelayMs += sign * f.By.Milliseconds() })

@@ -132,17 +132,17 @@ func (p *process) freeze() (thaw func()) {
 	}
 }
 
-// starve gives the relay a quarter of the time, as six busy loops on its two cores
+// starve stops the relay for a share of the time, as busy loops on its cores
 // would, until feed is called. Signals do that without taking CPU from the other relays.
-func (p *process) starve() (feed func()) {
-	const longestTurn = 12 * time.Millisecond
+func (p *process) starve(share float64, longestStop time.Duration) (feed func()) {
+	longestTurn := time.Duration(float64(longestStop)*(1-share)/share) + 1
 	var fed atomic.Bool
 	var turns sync.WaitGroup
 	turns.Go(func() {
 		for !fed.Load() {
 			time.Sleep(rand.N(longestTurn))
 			thaw := p.freeze()
-			time.Sleep(rand.N(3 * longestTurn))
+			time.Sleep(rand.N(longestStop))
 			thaw()
 		}
 	})

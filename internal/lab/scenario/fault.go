@@ -66,7 +66,7 @@ const (
 	ChangeOver Kind = "change_over"
 	// Freeze suspends relays.
 	Freeze Kind = "freeze"
-	// Starve leaves relays a quarter of their CPU, in short turns.
+	// Starve stops relays in short turns: for a Loss of the time, or three quarters, and for up to By, or 36 ms.
 	Starve Kind = "starve"
 	// Wipe is a Kill after which the disk is empty.
 	Wipe Kind = "wipe"
