@@ -197,6 +197,9 @@ func (r *Replicator) supervise(x *replication) (finished bool) {
 	if !durable && r.Now-x.started > overtakenLimit {
 		r.remiss, x.awaited = r.remiss|x.awaited&^x.facts.durable, 0
 	}
+	if !durable && !beaten && x.retries == 0 {
+		r.replaceFailed(x)
+	}
 	switch {
 	case x.saved && beaten:
 		return true
@@ -255,4 +258,25 @@ func (r *Replicator) reliesOnTheDead(x *replication) bool {
 
 func (r *Replicator) seemsDead(id roster.RelayID) bool {
 	return id != r.Self.ID && !r.Peers.Able(id, message.Answers, r.Now)
+}
+
+// replaceFailed sends a bid to the next nearest region for each of its own that turns out to have too few working disks.
+func (r *Replicator) replaceFailed(x *replication) {
+	for failed := range (x.awaited &^ x.facts.durable).All {
+		if r.canHold(failed) {
+			continue
+		}
+		x.awaited = x.awaited.Without(failed)
+		for _, region := range r.Peers.Nearest(r.Now) {
+			if coordinator, found := r.coordinatorFor(region, x.Bid.Key.Slot, 0); found && !(x.awaited | x.facts.durable).Has(region) {
+				x.awaited = x.awaited.With(region)
+				r.SendPayload(host.Direct(coordinator), x.Bid.Ref(), r.order(x.Upload, placement.At(coordinator), new(x.date)), host.Normal)
+				break
+			}
+		}
+	}
+}
+
+func (r *Replicator) canHold(region roster.Region) bool {
+	return len(r.Peers.AbleVoters(region, 0, message.Holds, r.Now)) >= r.Roster.Copies(region)
 }

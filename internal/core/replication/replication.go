@@ -33,10 +33,7 @@ func (r *Replicator) limit() time.Duration {
 		_, prompt := r.Peers.PromptFirst(able, message.PromptDisk, r.Now)
 		return prompt >= r.Roster.Copies(region)
 	}
-	holds := func(region roster.Region) bool {
-		return len(r.Peers.AbleVoters(region, 0, message.Holds, r.Now)) >= r.Roster.Copies(region)
-	}
-	if !r.Roster.MostRegions(prompt) && r.Roster.MostRegions(holds) {
+	if !r.Roster.MostRegions(prompt) && r.Roster.MostRegions(r.canHold) {
 		return max(usualLimit, r.SlotDuration*3/4)
 	}
 	return usualLimit

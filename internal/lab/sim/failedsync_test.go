@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -29,6 +31,25 @@ func TestABidIsSavedThoughEveryHolderFailsItsFirstSync(t *testing.T) {
 			s.offer(b, s.follower(usEast))
 			s.runFor(2 * time.Second)
 			require.True(t, b.acked())
+		})
+	}
+}
+
+// The entry relay has yet to hear of the failures, or has heard and leaves its own region out.
+func TestALargeBidGoesElsewhereAtOnceWhenTwoRegionsDisksFail(t *testing.T) {
+	for _, known := range []time.Duration{0, time.Second} {
+		tell(t, func(s story) {
+			key := s.bidEarly().Key
+			for _, r := range slices.Concat(s.voters(usEast), s.voters(euWest)) {
+				s.failDisk(r, longestFault)
+			}
+			s.runFor(known)
+			b := s.newBid(key, 1_000_000, 1)
+			b.fill(3_000_000)
+			s.offer(b, s.follower(usEast))
+			s.runFor(3 * time.Second)
+			require.True(t, b.acked())
+			assert.Less(t, b.ackedAt-b.offeredAt, 450*ms)
 		})
 	}
 }
