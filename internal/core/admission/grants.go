@@ -83,7 +83,7 @@ func (a *Admission) tellScheduler(m message.Message) { a.Send(host.Direct(a.sche
 
 // schedulerID returns the voter that paces this region, which is one with time to spare if there is any.
 func (a *Admission) schedulerID() roster.RelayID {
-	if up, _ := a.Peers.PromptFirst(a.Peers.VotersUp(a.Self.Region, a.Now), message.Prompt, a.Now); len(up) > 0 {
+	if up := a.Peers.QuickVoters(a.Self.Region, a.Now); len(up) > 0 {
 		return up[0]
 	}
 	return a.Self.ID

@@ -98,13 +98,10 @@ func (v *voter) turn() int { return int((v.host.NetworkTime + wordBeat/4).Abs() 
 
 func (v *voter) handOver() {
 	h := v.host
-	up, prompt := h.Peers.PromptFirst(h.Peers.VotersUp(h.Self.Region, h.Now), message.Prompt, h.Now)
-	if len(up) <= 1 {
+	up := h.Peers.QuickVoters(h.Self.Region, h.Now)
+	if len(up) == 0 || len(up) == 1 && up[0] == h.Self.ID {
 		v.tellAt = h.Now
 		return
-	}
-	if prompt > 0 {
-		up = up[:prompt]
 	}
 	h.Send(host.Direct(up[v.turn()%len(up)]), v.said(true))
 }

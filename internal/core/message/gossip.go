@@ -127,8 +127,8 @@ const (
 	Answers Abilities = 1 << iota
 	Holds
 	Publishes
-	// These are no jobs. They say that the voter's cores, and its disk, have time for more.
-	Prompt
+	_
+	// PromptDisk is no job. It says that the voter's disk has time for more.
 	PromptDisk
 	// SignsEnvelopes is for a voter that has the key of the network's on-chain builder.
 	SignsEnvelopes
@@ -139,6 +139,19 @@ const (
 	// Unvouching qualifies Publishes: none of the voter's nodes could show that another relay's block is public.
 	Unvouching
 )
+
+// Strained is the worst grade of a voter's lag. Prompt has the bits of the grade, which are all set for the best.
+const (
+	Strained   = 7
+	gradeShift = 13
+	Prompt     = Abilities(Strained << gradeShift)
+)
+
+// Graded returns the bits for a grade.
+func Graded(grade int) Abilities { return Abilities(Strained-grade) << gradeShift } //nolint:gosec // at most Strained
+
+// Grade is the inverse of Graded.
+func (a Abilities) Grade() int { return Strained - int(a>>gradeShift) }
 
 // StuckIn is no job either. The voter cannot write a slot to its disk, and so grants no claim in it.
 // Proposers ask for two slots at most, so parity tells them apart.

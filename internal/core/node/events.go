@@ -37,6 +37,7 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	switch e := event.(type) {
 	case Tick:
 		n.Peers.Woke(n.Now, n.NextWake())
+		n.Peers.Regrade(n.SlotOnSale(n.NetworkTime - n.SlotDuration/6)) // between the last proposer and the next bids
 		n.tick()
 	case Received:
 		n.unwrap(e.From, e.Message, e.Payload)

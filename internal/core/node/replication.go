@@ -5,7 +5,6 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/gossip"
-	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -38,9 +37,5 @@ func (v forReplication) Merge(bid *auction.Bid, visibleAt time.Duration) {
 // Ahead returns where a piece goes that a bid for a slot is expected to have, and the region's voters that can help with it.
 func (n *Node) Ahead(now Time, slot auction.Slot) (holders placement.Placement, neighbours []roster.RelayID) {
 	n.begin(now)
-	neighbours, prompt := n.Peers.PromptFirst(n.Peers.VotersUp(n.Self.Region, n.Now), message.Prompt, n.Now)
-	if prompt > len(neighbours)/2 {
-		neighbours = neighbours[:prompt]
-	}
-	return n.admission.HoldersAhead(slot), neighbours
+	return n.admission.HoldersAhead(slot), n.Peers.QuickVoters(n.Self.Region, n.Now)
 }

@@ -35,6 +35,7 @@ type View struct {
 	paths  []message.Path
 	links  []link
 	strain strain
+	lag    lag
 	// between has a row of round trips for each region.
 	between []time.Duration
 }

@@ -24,7 +24,7 @@ type strain struct {
 	told, toldAt time.Duration
 }
 
-// Strain notes that this relay is behind, so that its peers give their work to others for a while.
+// Strain notes that this relay is behind, which gives it the worst grade at once, and for a while.
 func (v *View) Strain(now time.Duration) { v.strain.until = now + strainMemory }
 
 // StrainDisk is Strain for holding payloads alone. A scheduler that moved for its disk would leave its timings behind, just when they matter.
@@ -33,7 +33,7 @@ func (v *View) StrainDisk(now time.Duration) { v.strain.diskUntil = now + strain
 // Prompt returns the ways in which this relay has lately kept up, or not.
 func (v *View) Prompt(now time.Duration) (prompt message.Abilities) {
 	if now >= v.strain.until {
-		prompt |= message.Prompt
+		prompt |= message.Graded(v.lag.grade)
 	}
 	if now >= v.strain.diskUntil {
 		prompt |= message.PromptDisk
@@ -47,6 +47,7 @@ func (v *View) Prompt(now time.Duration) (prompt message.Abilities) {
 // Woke notes when a timer fired, and when it was due.
 func (v *View) Woke(now, due time.Duration) {
 	s := &v.strain
+	v.lag.note(now, max(now-due, 0))
 	if min(s.late, now-due) > fullLimit { // one late timer may be a pause
 		s.fullUntil = now + fullMemory
 	}

@@ -24,8 +24,7 @@ func (r *Replicator) Choose(slot auction.Slot) (holders placement.Placement) {
 		regions, useful = r.usefulFirst(regions)
 	}
 	for _, region := range regions {
-		able, _ := r.Peers.PromptFirst(r.candidates(region, slot, r.Self.Region), message.Prompt, r.Now)
-		able, ahead := r.Peers.PromptFirst(able, message.PromptDisk, r.Now)
+		able, ahead := r.Peers.PromptFirst(r.candidates(region, slot, r.Self.Region), message.PromptDisk, r.Now)
 		copies := r.Roster.Copies(region)
 		if len(able) < copies {
 			continue
@@ -64,10 +63,10 @@ func (r *Replicator) usefulFirst(nearest []roster.Region) (sorted []roster.Regio
 }
 
 // candidates returns a region's voters that seem able to hold a payload, in the order in which
-// they are asked. All the bids that enter one region during a slot go to the same voters,
-// which therefore have most of each payload already. Other regions' bids go to others.
+// they are asked, which has the quickest first. All the bids that enter one region during a slot go to the same voters,
+// which therefore have most of each payload already. Other regions' bids go to others that are as quick.
 func (r *Replicator) candidates(region roster.Region, slot auction.Slot, entry roster.Region) []roster.RelayID {
-	return r.Peers.AbleVoters(region, uint64(slot)+uint64(entry), message.Holds, r.Now)
+	return r.Peers.QuickestFirst(r.Peers.AbleVoters(region, uint64(slot)+uint64(entry), message.Holds, r.Now))
 }
 
 // Striped reports whether a payload can go to all its holders as one transfer: the first group is in this relay's region.

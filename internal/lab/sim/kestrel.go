@@ -120,10 +120,10 @@ type meter struct {
 	// measured are the relays that live through the slot.
 	measured group
 
-	times, middles, waits   []time.Duration
-	finals, bursts time.Duration
-	missed, split  int
-	sent           []int
+	times, middles, waits []time.Duration
+	finals, bursts        time.Duration
+	missed, split         int
+	sent                  []int
 }
 
 func (m *meter) runSlot(slot auction.Slot, bids []traffic.Bid) {
