@@ -13,7 +13,7 @@ groups:
         annotations: { summary: "{{ $labels.instance }} does not answer" }
 
       - alert: TollgateRefusing
-        expr: tollgate_ready == 0
+        expr: tollgate_ready == 0 unless on (instance) tollgate_problems{check="builder_pending"} > 0
         for: 1m
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} is not ready: `tollgate status` says why" }
@@ -107,7 +107,7 @@ groups:
         annotations: { summary: "The TLS certificate of {{ $labels.instance }} expires within two weeks" }
 
       - alert: TollgateForkUnsupported
-        expr: tollgate_problems{check=~"fork_unsupported|transaction_unsupported|gloas_not_set_up|simulator_unready|builder_key_ending"} > 0
+        expr: tollgate_problems{check=~"fork_unsupported|transaction_unsupported|gloas_not_set_up|builder_key_unread|simulator_unready|builder_key_ending"} > 0
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} cannot serve the next fork: see `tollgate status`" }
 
@@ -138,6 +138,17 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "A block that no relay sold took stake, so the builder's key may be stolen: see `tollgate status`" }
+
+      - alert: TollgateBuilderPending
+        expr: max(tollgate_problems{check="builder_pending"}) > 0
+        for: 30m
+        labels: { severity: page }
+        annotations: { summary: "The builder's deposit is still not final, so nothing sells: check that the chain is finalizing" }
+
+      - alert: TollgateStakeRunningOut
+        expr: max(tollgate_problems{check="stake_running_out"}) > 0
+        labels: { severity: page }
+        annotations: { summary: "The stake will last under 300 slots: run `tollgate refill-stake`" }
 
       - alert: TollgateStakeUnusable
         expr: tollgate_problems{check="stake_unusable"} > 0

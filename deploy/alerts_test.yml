@@ -21,6 +21,8 @@ tests:
       - {series: 'tollgate_problems{instance="a",check="payload_missed"}', values: '0x100 1x200'}
       - {series: 'tollgate_problems{instance="a",check="settings_unagreed"}', values: '0x100 1x200'}
       - {series: 'tollgate_problems{instance="a",check="stake_strayed"}', values: '0x100 1x200'}
+      - {series: 'tollgate_problems{instance="a",check="stake_running_out"}', values: '0x100 1x200'}
+      - {series: 'tollgate_problems{instance="b",check="builder_pending"}', values: '0x100 1x200'}
       - {series: 'tollgate_problems{instance="a",check="stake_unusable"}', values: '0x100 1x200'}
       - {series: 'tollgate_problems{instance="a",check="builder_suspended"}', values: '0x100 1x200'}
       - {series: 'tollgate_problems{instance="a",check="roster_not_reloaded"}', values: '0x100 1x200'}
@@ -40,7 +42,7 @@ tests:
       - {series: 'tollgate_builders_digest{instance="b"}', values: '7x100 9x200'}
     promql_expr_test:
       - {expr: 'count(ALERTS)', eval_time: 99m, exp_samples: []}
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 165m, exp_samples: [{labels: '{}', value: 27}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 165m, exp_samples: [{labels: '{}', value: 29}]}
       - {expr: 'ALERTS{alertstate="pending"}', eval_time: 165m, exp_samples: []}
 
   # A restart, and a new builder on its way to every relay, raise nothing.
@@ -81,3 +83,11 @@ tests:
     promql_expr_test:
       - {expr: 'ALERTS{alertname="TollgateBeaconNodeDown"}', eval_time: 9m, exp_samples: []}
       - {expr: 'count(ALERTS{alertname="TollgateBeaconNodeDown",alertstate="firing"})', eval_time: 30m, exp_samples: [{labels: '{}', value: 1}]}
+
+  # The wait for a builder's deposit to be final pages nobody.
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_ready{instance="a"}', values: '1x5 0x20 1x10'}
+      - {series: 'tollgate_problems{instance="a",check="builder_pending"}', values: '0x5 1x20 0x10'}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[35m])', eval_time: 35m, exp_samples: []}

@@ -143,6 +143,9 @@ func (n *network) requireDashboardWorks(t *testing.T) {
 	}
 	require.NoError(t, json.Unmarshal(text, &dashboard))
 	exported := map[string]bool{"tollgate_certificate_expiry_timestamp_seconds": true} // a devnet has no TLS
+	for _, name := range []string{"stake_runway_slots", "stake_balance_eth", "stake_free_eth", "stake_owed_eth", "wallet_takings_eth"} {
+		exported["tollgate_"+name] = !n.Scenario.Chain.HasStake() // a test with a stake looks for these
+	}
 	for _, relay := range n.Relays() {
 		for series := range scrape(t, relay.AdminURL()) {
 			name, _, _ := strings.Cut(series, "{")

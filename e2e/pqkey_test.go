@@ -38,7 +38,7 @@ func TestACoopMakesRegistersAndChecksItsPostQuantumKey(t *testing.T) {
 
 	sh.run("builder-pq-key --chain-id 1337 --height 13 --pq-key-file other.toml --key-file " + settings.BuilderKeyFile)
 	register(" --pq-key-file other.toml")
-	require.Regexp(t, "WARN .*but builder_pq_key_file holds "+key, doctor())
+	require.Regexp(t, "WARN .*but this relay holds "+key, doctor())
 
 	register("")
 	require.Regexp(t, "ok .*the chain has the post-quantum key "+key, doctor())

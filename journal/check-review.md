@@ -1048,3 +1048,12 @@ These await a second reader. No mutant was dropped, and no rule proved redundant
 
 `TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver` and `TestABlockBidOnceGetsItsValueOnceIntactVotersAreBack` each failed on 2 of 10 other pairs of seeds, at the line that says the row or its value is still missing.
 A node had shown the block before the faults began. Their block now takes 700 ms to import, and they pass on 16 of 16. No assertion changed.
+
+## Awaiting a second reader: several on-chain builders
+
+- `TestAStakedBidWaitsOutAChangeOfSeats` has lost its K23 mark, and now demands that the bid is admitted.
+- `TestTheBuilderFailsUntilItIsActiveAndOurs` deposits 1 ETH and not 3, since a larger first deposit is refused. It checks that refusal.
+- The scripted chain and the load's proposer check a bid against the key of whichever builder it names, where they knew only one. The chain takes a deposit for any key, and checks no signature on a top-up, as the spec says.
+- `requireDashboardWorks` spares the stake's five metrics on a network with no stake. `TestACoopCrossesTheForkWithNoRestartAndRefillsItsStake` runs it on one that has.
+- The tests of `ops/onchain` give a relay its keys through `Hold` and `SignWith`. The branch in `core/stake`'s tests marks an earlier builder's sales as `Former`. Tests that matched `builder_pq_key_file` in a message match its new words.
+- `deploy/alerts_test.yml` counts two more alerts. `TollgateRefusing` is silent while the builder's deposit is pending.

@@ -17,7 +17,7 @@ A tester that wrote none of Izar ran real relays, with a proxy before each beaco
 **A wrong key counted toward the quorum that backs a bid.** A relay whose post-quantum key was not the chain's refused to bid, yet told its peers that it could sign envelopes.
 With three such voters of five, the other two sold. When they died, the block got no envelope and the stake paid. Such a relay now counts as having no key, and the same run sells nothing once the third has restarted.
 
-**Staked bids get 503 while seats move. This is open, as [K23](bugs/k23-staked-bids-as-seats-move.md).** With two of five regions' only voters dead, five to eight bids were refused as the change was agreed, with "too few regions answered to know whether the stake has stopped".
+**Staked bids get 503 while seats move. This was fixed later, as [K23](bugs/k23-staked-bids-as-seats-move.md).** With two of five regions' only voters dead, five to eight bids were refused as the change was agreed, with "too few regions answered to know whether the stake has stopped".
 That failed P1's rule on timely bids in two runs of two in Izar. v0.6.1 refuses them too, in Gloas. A look-up of the stake's book fails at once while voters are under different rosters.
 Trying again for a second still left one and three refusals, up to 2 s after the change, so that is not the whole cause and was not kept.
 

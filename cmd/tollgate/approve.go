@@ -201,6 +201,8 @@ func (c *rosterApproveCmd) Run(ctx context.Context) error {
 		return err
 	} else if err := next.CheckJoiners(inForce); err != nil && !returns {
 		return err
+	} else if err := c.checkMove(ctx, inForce, next); err != nil && hasRelay(next.File(), settings.Name) {
+		return err
 	}
 	text, err := latestEdit(next, c.Proposal, settings.Roster)
 	if err != nil {

@@ -16,7 +16,7 @@ import (
 type builderDepositCmd struct {
 	Beacon            string         `required:"" placeholder:"URL" help:"A beacon node of the chain to deposit on."`
 	WithdrawalAddress config.Address `required:"" placeholder:"ADDRESS" help:"The only account that can exit the builder and receive its stake. The first deposit fixes it for good."`
-	Amount            config.Ether   `name:"amount-eth" default:"1" help:"How much to deposit. The first 1 ETH of a stake cannot be bid."`
+	Amount            config.Ether   `name:"amount-eth" default:"1" help:"How much to deposit. A first deposit is 1 ETH, which cannot be bid."`
 	KeyFile           string         `default:"builder-key.toml" help:"The key that 'tollgate builder-key' made."`
 }
 
@@ -42,7 +42,7 @@ func (c *builderDepositCmd) Run(ctx context.Context) error {
 	}
 	if builder.Status == beacon.Unknown {
 		fmt.Fprintf(os.Stderr, "The chain has no builder with this key. This transaction deposits %s ETH on chain %d, for %s to withdraw.\n"+
-			"Send it once, and give the key to nobody until this command says that the builder is active.\n", c.Amount, tx.ChainID, c.WithdrawalAddress)
+			"Send it once. Then run this again, to see that the chain has that owner and to add the stake.\n", c.Amount, tx.ChainID, c.WithdrawalAddress)
 	} else {
 		fmt.Fprintf(os.Stderr, "Builder %d is %s, with %s ETH for %s to withdraw. Send this transaction only to add %s ETH.\n",
 			builder.Index, builder.Status, config.InEther(builder.Balance), c.WithdrawalAddress, c.Amount)

@@ -19,7 +19,7 @@ func (c *builderKeyCmd) Run() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		key = eth.GenerateKey()
 		if err = config.CreateBuilderKey(c.KeyFile, key); err == nil {
-			fmt.Fprintf(os.Stderr, "Wrote a new secret key to %s. Give it to nobody until `tollgate builder-deposit` is done and the builder is active: the first deposit fixes who owns the stake.\n", c.KeyFile)
+			fmt.Fprintf(os.Stderr, "Wrote a new secret key to %s. Whoever has it can spend the builder's stake, so give it to relays only when the network is to use it.\n", c.KeyFile)
 		}
 	}
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
@@ -137,4 +138,4 @@ type withBuilder struct {
 	key auction.PublicKey
 }
 
-func (c withBuilder) BuilderKey() auction.PublicKey { return c.key }
+func (c withBuilder) BuilderKeys(auction.Slot) ethtest.BuilderKeys { return ethtest.OnlyBuilder(c.key) }

@@ -25,9 +25,12 @@ type commands struct {
 	BuilderDeposit    builderDepositCmd    `cmd:"" help:"Sign the deposit for that key, and print the transaction to send."`
 	BuilderPQKey      builderPQKeyCmd      `cmd:"" name:"builder-pq-key" help:"Make the post-quantum key that the builder needs from Izar on."`
 	BuilderPQRegister builderPQRegisterCmd `cmd:"" name:"builder-pq-register" help:"Print the transaction that registers that key."`
+	RefillStake       refillStakeCmd       `cmd:"" help:"Put the wallet's takings back into the stake, once or unattended."`
+	BuilderExit       builderExitCmd       `cmd:"" help:"Print the transaction that exits a builder, and so returns its stake."`
 	ResumeStake       resumeStakeCmd       `cmd:"" help:"Bid from the stake again, after a missed payload."`
 	Roster            rosterCmd            `cmd:"" help:"Assemble or validate a roster."`
 	Builders          buildersCmd          `cmd:"" help:"Show, list, block or reinstate builders across the network."`
+	Acts              actsCmd              `cmd:"" help:"List which member changed what, and when."`
 	Terms             termsCmd             `cmd:"" help:"Issue proposers' tokens, or set the list of addresses that they may avoid."`
 	SignTerms         signTermsCmd         `cmd:"" group:"For proposers:" help:"Sign a validator's terms: its trusted builders, simulation and filtering."`
 	Gateway           gatewayCmd           `cmd:"" group:"For builders:" help:"Give an unmodified builder the streaming API, from its own machine."`

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
@@ -18,6 +17,7 @@ import (
 // policyFlags are a config.Amendment.
 type policyFlags struct {
 	BuilderFile string            `name:"on-chain-builder" placeholder:"FILE" help:"Replace [on_chain_builder] with the table in a file."`
+	Builder     *config.PublicKey `name:"move-to-builder" placeholder:"KEY" help:"Move to the on-chain builder with this public key, and keep the rest of [on_chain_builder]."`
 	Wallet      *config.Address   `xor:"wallet" placeholder:"ADDRESS" help:"The address that blocks pay for a bid from the stake."`
 	MaxStakeBid *config.Ether     `xor:"limit" name:"max-stake-bid-eth" placeholder:"ETH" help:"The most that one bid may take from the stake."`
 	NoStake     bool              `xor:"wallet,limit" help:"Bid no stake."`
@@ -129,11 +129,12 @@ func describeChange(out io.Writer, before, next *config.Roster) {
 	lacks := func(r *config.Roster, m config.Member) bool {
 		return !slices.ContainsFunc(r.Relays, func(other config.Member) bool { return other.Name == m.Name })
 	}
+	var leavers []string
 	for _, m := range before.Relays {
 		if !lacks(next, m) {
 			continue
 		}
-		fmt.Fprintf(out, "NOTE: %s leaves with any copy that it has of the builder's key, which can spend the stake: see docs/gloas.md.\n", m.Name)
+		leavers = append(leavers, m.Name)
 		if m.URL == "" && len(next.OnChainBuilder.URLs) > 0 && (!before.KnowsURLOf(m) || next.KnowsURLOf(m)) {
 			fmt.Fprintf(out, "NOTE: if one of %q was only %s's, drop it with --drop-url.\n", next.OnChainBuilder.URLs, m.Name)
 		}
@@ -143,16 +144,49 @@ func describeChange(out io.Writer, before, next *config.Roster) {
 			fmt.Fprintf(out, "NOTE: %s has no URL of its own, and serves only proposers that name one of %q.\n", m.Name, next.Policy().URLs())
 		}
 	}
+	describeLeaving(out, leavers, before.OnChainBuilder, next.OnChainBuilder)
+}
+
+// describeLeaving says what removed relays can still do, and the steps that end it.
+func describeLeaving(out io.Writer, leavers []string, from, to *config.OnChainBuilder) {
+	if from == nil {
+		return
+	}
+	exit := fmt.Sprintf("tollgate builder-exit --beacon URL --builder %#x", from.Key[:])
+	if len(leavers) > 0 {
+		fmt.Fprintf(out, "NOTE: %s leaves with any copy that it has of the builder's key, which can spend the stake.\n"+
+			"Until that builder has exited, its operator can bid away all of it above 1 ETH, and miss payloads in its name.\n"+
+			"It cannot withdraw the stake or spend the wallet. It keeps the bids on its disk, and any other builder's key that it was given.\n", strings.Join(leavers, ", "))
+	}
+	if from.Key != to.Key {
+		fmt.Fprintf(out, "Each relay that stays needs the new builder's key in its folder builder_keys before it can approve.\n"+
+			"Once the roster has taken over, send what this prints from the old builder's withdrawal address:\n  %s\n", exit)
+	} else if len(leavers) > 0 {
+		fmt.Fprintf(out, `If that operator is leaving the co-op, move to a builder whose key it has never had:
+  1. Take a spare, or make one with "tollgate builder-key --key-file spare.toml" and "tollgate builder-deposit".
+  2. Put its files in the folder builder_keys of each relay that stays.
+  3. Make this roster again with --move-to-builder KEY, and approve that.
+  4. Once it has taken over: %s
+docs/money.md has the details.
+`, exit)
+	}
+}
+
+// checkMove asks the running relay whether it could sell as a roster's builder, if that is another.
+func (f *memberFlags) checkMove(ctx context.Context, inForce, next *config.Roster) error {
+	if from, to := inForce.OnChainBuilder, next.OnChainBuilder; from == nil || to == nil || from.Key == to.Key {
+		return nil
+	}
+	if err := status.Change(ctx, f.Config, "/roster/check", next.Policy().Text(), &struct{}{}); err != nil {
+		return fmt.Errorf("this relay could not sell as that roster's builder, so it does not approve it: %w", err)
+	}
+	return nil
 }
 
 func warnOfBuilderKey(out io.Writer, settings *config.Relay, next *config.Roster) {
-	var key *eth.SecretKey
-	var err error
-	if settings.BuilderKeyFile != "" {
-		key, err = config.LoadBuilderKey(settings.BuilderKeyFile)
-	}
+	keys, _, err := settings.LoadAllBuilderKeys()
 	if err == nil {
-		err = next.Policy().CheckBuilderKey(key)
+		_, err = keys.Of(next.Policy())
 	}
 	if err != nil && next.OnChainBuilder != nil {
 		fmt.Fprintf(out, "NOTE: this relay cannot bid as that roster's builder, as %v.\n", err)

@@ -9,7 +9,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/ops/live"
-	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/ops/survey"
 	"github.com/tollgate-relay/tollgate/internal/web"
@@ -49,18 +48,16 @@ func (r *Relay) adminHandler() http.Handler {
 	mux.Handle("GET /roster", r.onceStarted(r.serveHead))
 	secret := func() string { return r.dataDir.Run() }
 	mux.Handle("POST /roster", r.onceStarted(status.ChangeHandler(secret, r.approve)))
+	mux.Handle("POST /roster/check", r.onceStarted(status.ChangeHandler(secret, r.checkMove)))
 	mux.Handle("POST /recover", r.onceStarted(status.ChangeHandler(secret, r.waive)))
 	mux.Handle("POST /found", r.onceStarted(status.ChangeHandler(secret, r.found)))
 	mux.Handle("POST /snapshot", r.onceStarted(status.ChangeHandler(secret, r.snapshot)))
-	mux.Handle("POST /stake/resume", r.onceStarted(status.ChangeHandler(secret, func(ctx context.Context, _ struct{}) (onchain.Stake, error) {
-		return r.treasury.Resume(ctx)
-	})))
+	mux.Handle("POST /stake/resume", r.onceStarted(status.ChangeHandler(secret, r.resumeStake)))
+	mux.Handle("GET /acts", r.onceStarted(r.serveActs))
 	mux.Handle("GET /builders", r.onceStarted(func(w http.ResponseWriter, request *http.Request) {
 		status.WriteJSON(w, status.ReportBuilders(r.builders, askAll(request)))
 	}))
-	mux.Handle("POST /builders", r.onceStarted(status.ChangeHandler(secret, func(ctx context.Context, c status.BuilderCommand) (status.BuilderRow, error) {
-		return c.Run(ctx, r.builders, r.setup.Self.Name)
-	})))
+	mux.Handle("POST /builders", r.onceStarted(status.ChangeHandler(secret, r.changeBuilder)))
 	mux.Handle("POST /terms/token", r.onceStarted(status.ChangeHandler(secret, func(ctx context.Context, c status.TokenCommand) (struct{}, error) {
 		return c.Run(ctx, r.preferences, r.setup.Self.Name, r.confirmedTime())
 	})))

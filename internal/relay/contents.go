@@ -39,7 +39,7 @@ func (r *Relay) contentsOf(block []byte, bid *auction.Bid) contents {
 			c.err = r.onChain.CheckOwnBid(c.block) // a peer may have asked
 		}
 		if c.err == nil {
-			c.ssz, c.err = r.onChain.Keys().SignEnvelope(r.network, c.block, p)
+			c.ssz, c.err = r.onChain.Keys(c.block.Slot).SignEnvelope(r.network, c.block, p)
 		}
 		return c
 	})

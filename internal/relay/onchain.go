@@ -27,11 +27,6 @@ func (r *Relay) closeAt(slot auction.Slot) *time.Duration {
 
 func (r *Relay) slotOnSale() auction.Slot { return r.network.SlotAt(r.wallClock()) + 1 }
 
-func (r *Relay) hasBuilderKey() bool {
-	policy, _ := r.policies.In(r.slotOnSale())
-	return policy.CheckBuilderKey(r.setup.BuilderKey) == nil
-}
-
 // gloasWelcome is what the home page tells a proposer that has come to a host.
 func (r *Relay) gloasWelcome(host string) dataapi.Gloas {
 	policy, _ := r.policies.In(r.slotOnSale())

@@ -49,9 +49,6 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	if r.beacon, err = beacon.Connect(ctx, settings.BeaconNodes, r.log, r.checkStoredChain); err != nil {
 		return closeAll, err
 	}
-	if key := r.setup.PQKey; key != nil {
-		r.beacon.KnowAs(auction.PublicKey(key.Builder), key.Public)
-	}
 	r.beacon.TrustClients(settings.TrustedClients)
 	if settings.UnsafePublishing {
 		r.beacon.AllowUnsafePublishing()
@@ -64,7 +61,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.network = r.beacon.Network()
 	r.beacon.Consult(r.networkTime)
 	r.timetable = timetable.Timetable{SlotDuration: r.network.SlotDuration, Retimings: r.network.Retimings, Retention: settings.Retention.Duration}
-	r.onChain = &onchain.Identity{Network: r.network, Key: r.setup.BuilderKey, Policy: r.policies.In}
+	r.onChain = &onchain.Identity{Network: r.network, Policy: r.policies.In}
 	r.validator = eth.NewValidator(r.network)
 	if len(settings.Simulators) > 0 {
 		r.simulator = blocksim.New(r.log, settings.Simulators...)

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/leases"
@@ -13,7 +12,7 @@ import (
 )
 
 func (r *Relay) watchPQKey(ctx context.Context) {
-	r.pqCheck.Chain, r.pqCheck.Key = r.beacon, r.setup.PQKey
+	r.pqCheck.Chain, r.pqCheck.Keys = r.beacon, r.onChain.Held
 	r.pqCheck.Policy = func() *config.Policy {
 		policy, _ := r.policies.In(r.slotOnSale())
 		return policy
@@ -29,19 +28,12 @@ func (r *Relay) openLeases() {
 			return term
 		},
 	})
-	if tree := r.setup.PQTree; tree != nil {
-		scope := fmt.Append(nil, r.setup.PQKey.Public, r.network.GenesisTime.UnixMilli())
-		r.onChain.PQ = onchain.NewPQSigner(tree, r.leases, r.dataDir.KeptLeaves(scope))
-	}
+	r.holdBuilderKeys(r.setup.BuilderKeys)
 }
 
-func (r *Relay) prepareLeaves(ctx context.Context) {
-	if r.onChain.PQ != nil {
-		r.onChain.PQ.Run(ctx)
-	}
-}
+func (r *Relay) prepareLeaves(ctx context.Context) { r.onChain.PrepareLeaves(ctx, r.leases) }
 
 // signsEnvelopes is what a quorum must say before any relay signs a bid, so that the bid's envelope outlives that relay.
 func (r *Relay) signsEnvelopes() bool {
-	return r.hasBuilderKey() && (!r.leases.AreNeeded() || r.onChain.HasLeaf())
+	return r.leases != nil && r.hasBuilderKey() && (!r.leases.AreNeeded() || r.onChain.HasLeaf(r.leases.NearestSlot()))
 }

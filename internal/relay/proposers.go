@@ -31,7 +31,7 @@ func (r *Relay) Ready() error {
 	}
 	var refusal *auction.Refusal
 	r.driver.inspect(func(l *membership.Epochs, now node.Time) { refusal = l.Ready(now) })
-	return cmp.Or(r.onChain.WhyNotServe(r.network.SlotAt(r.wallClock())), asError(refusal), r.builders.Ready(), r.whyUninformed())
+	return cmp.Or(r.onChain.WhyNotReady(r.network.SlotAt(r.wallClock())), asError(refusal), r.builders.Ready(), r.whyUninformed())
 }
 
 // Unblind implements serve.Backend.

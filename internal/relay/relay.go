@@ -114,6 +114,7 @@ type Relay struct {
 	payments  atomic.Pointer[payments]
 	prepared  prepared
 	onChain   *onchain.Identity
+	keyFolder keyFolder
 	pqCheck   onchain.PQCheck
 	leases    *onchain.Leases
 	treasury  *onchain.Treasury
@@ -191,11 +192,11 @@ func (r *Relay) loops() []func(context.Context) {
 		func(ctx context.Context) {
 			r.beacon.FollowPreferences(ctx, r.preferences.SetWishes)
 		},
-		func(ctx context.Context) { r.beacon.GuardStake(ctx, r.onChain.CheckOwnBid) },
+		func(ctx context.Context) { r.beacon.GuardStake(ctx, r.onChain.CheckHeldBid) },
 		func(ctx context.Context) {
 			r.beacon.KeepEvidence(ctx, filepath.Join(r.setup.Relay.DataDir, "evidence"))
 		},
-		r.watchPQKey, r.leases.Run, r.prepareLeaves,
+		r.watchBuilderKeys, r.watchPQKey, r.leases.Run, r.prepareLeaves,
 		func(ctx context.Context) { r.rules.Run(ctx, r.log) },
 		func(ctx context.Context) { r.onChain.Watch(ctx, r.beacon.Builder, r.log) },
 		func(ctx context.Context) { r.simulators.Run(ctx, r.network) },

@@ -129,6 +129,9 @@ func (r *Relay) approve(ctx context.Context, word membership.Approved) (progress
 	if found := r.rosterFile.Load().Fingerprint(); found != word.Roster {
 		return progress, fmt.Errorf("the relay has roster %v from %s, and not %v", found, r.setup.Relay.Roster, word.Roster)
 	}
+	if err := r.signApproval(ctx, word); err != nil {
+		return progress, err
+	}
 	r.driver.step(word)
 	r.log.Info("an operator chooses a roster", "fingerprint", word.Roster, "for", word.For)
 	for synced := false; !synced; {

@@ -31,6 +31,7 @@ func (r *Relay) openPublic() (closeAll func() error) {
 	r.proposers = serve.New(r.public, measured{r})
 	dataapi.Route(r.public, r.ledger, r.registry.Lookup)
 	dataapi.RouteSales(r.public, r.ledger, r.nameOf)
+	dataapi.RouteMembers(r.public, r.members)
 	dataapi.RouteTerms(r.public, r.setup.Roster.Name, r.preferences)
 	self := r.setup.Self
 	dataapi.RouteHome(r.public, dataapi.About{Network: r.setup.Roster.Name, Relay: self.Name, Region: self.Region, SigningKey: auction.PublicKey(self.SigningKey), Gloas: r.gloasWelcome})

@@ -47,11 +47,14 @@ func (r *Relay) status() status.Status {
 	if schedule := r.network.Current(); schedule.UnsupportedEpoch != 0 {
 		s.UnsupportedFrom, s.UnsupportedFork = new(auction.Slot(schedule.UnsupportedEpoch*r.network.SlotsPerEpoch)), schedule.UnsupportedName
 	}
-	s.PQKey, s.PQLeaves, s.Rules = r.pqCheck.Standing(), r.onChain.PQ.Leaves(), r.rules.Known()
+	s.PQKey, s.PQLeaves, s.Rules = r.pqCheck.Standing(), r.onChain.Signer(s.CurrentSlot+1).Leaves(), r.rules.Known()
+	if problem := r.keyFolder.problem.Load(); problem != nil {
+		s.BuilderKeyProblem = *problem
+	}
 	s.UnknownType = r.validator.UnknownTypeAt(s.CurrentSlot)
 	s.Builders.Summary = r.builders.Summary()
 	if s.GloasFrom, s.GloasProblem = r.onChain.Status(r.wallClock()); s.GloasFrom != nil {
-		s.Stake = new(r.treasury.Status())
+		s.Stake, s.BuilderPending = new(r.treasury.Status()), r.onChain.IsPending(s.CurrentSlot)
 	}
 	s.Agreed, s.UnlistedHost = r.policies.Report(s.CurrentSlot+1), r.proposers.UnlistedHost(s.CurrentSlot+1)
 	if r.hasOnlyADraft() {

@@ -1,4 +1,4 @@
-# K23: staked bids get 503 while seats move (open)
+# K23: staked bids get 503 while seats move (fixed)
 
 **Found by** a tester (a model), on [ten running relays](../testing-izar.md). v0.6.1 refuses these bids too.
 
@@ -7,9 +7,12 @@ That broke P1's rule on timely bids in two runs of two. Earlier slots, with the 
 
     tollgate devnet --scenario experiments/moving-seats/seats.toml --slots 6 --set relay.replace_after=8s
 
-**Cause, in part.** A staked bid needs a quorum's word, at most 1 s old, that the stake has not stopped. A voter that has accepted the next roster answers no look-up under the old one, and `replicated.Lookup` then fails at once.
+**Cause.** A staked bid needs a quorum's word, at most 1 s old, that the stake has not stopped. A voter answers no look-up from when it accepts the next roster until it has that roster's tables.
+With every voter alive, `replicated.Lookup` then failed at once. With some dead it did worse: their answers could still make a quorum, so it waited up to 4 s for them, and every later look-up queued behind it.
 
-**Tried.** [Asking again for a second](../../experiments/moving-seats) left one and three refusals, up to 2 s after the change. Those were not traced, and the patch was not kept.
+**Tried.** Asking again for a second, after a failure, left one and three refusals. It could not help a look-up that had not failed.
 
-**Test.** `TestAStakedBidWaitsOutAChangeOfSeats` is expected to fail. It holds three voters between two rosters for 500 ms, so it shows only the part that is traced.
-A fix must also pass the run above.
+**Fix.** While the roster changes, a look-up starts afresh every 100 ms, for up to 2 s, without waiting for the earlier tries (`replicated/changing.go`). Each try is a whole read of one roster's quorum, so it proves what it did before. A bid waits that long for its word.
+With seed 1 the run above had six such refusals before, and none after.
+
+**Tests.** `TestAStakedBidWaitsOutAChangeOfSeats` and `TestAStakedBidWaitsForNoDeadVoterAsSeatsMove`.

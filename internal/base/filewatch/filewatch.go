@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 )
 
@@ -31,11 +32,21 @@ func Watch(ctx context.Context, signals <-chan os.Signal, reload func(), paths .
 	}
 }
 
+// stampOf covers the files in a folder too.
 func stampOf(paths []string) (stamp string) {
 	for _, path := range paths {
-		if info, err := os.Stat(path); err == nil {
-			stamp += fmt.Sprintln(path, info.ModTime().UnixNano(), info.Size(), info.Mode())
+		stamp += stampOfFile(path)
+		entries, _ := os.ReadDir(path) // a file has none
+		for _, entry := range entries {
+			stamp += stampOfFile(filepath.Join(path, entry.Name()))
 		}
 	}
 	return stamp
+}
+
+func stampOfFile(path string) string {
+	if info, err := os.Stat(path); err == nil {
+		return fmt.Sprintln(path, info.ModTime().UnixNano(), info.Size(), info.Mode())
+	}
+	return ""
 }

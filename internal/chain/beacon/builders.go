@@ -17,9 +17,11 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/stake"
 )
 
-// A builder's status is one of these, or "pending" or "exited".
+// A builder's status is one of these.
 const (
-	Active = "active"
+	Pending = "pending"
+	Active  = "active"
+	Exited  = "exited"
 	// Unknown is that of a key which is not in the list.
 	Unknown = "unknown"
 )
@@ -36,6 +38,8 @@ type Deposit struct {
 	Balance           stake.Gwei                 `json:"balance,string"`
 	WithdrawalAddress bellatrix.ExecutionAddress `json:"execution_address"`
 	Epoch             uint64                     `json:"deposit_epoch,string"`
+	// Withdrawable is the epoch from which an exited builder is paid out.
+	Withdrawable uint64 `json:"withdrawable_epoch,string"`
 }
 
 // KnowAs has a builder looked up by its post-quantum key in the states of Izar, which has dropped its other key.
@@ -51,7 +55,7 @@ func (c *Client) builderKeyAt(slot auction.Slot, builder auction.PublicKey) (auc
 	if key, ok := known.(auction.PublicKey); ok {
 		return key, nil
 	}
-	return builder, errors.New("from Izar on a builder is known by its post-quantum key, and no builder_pq_key_file has this one's")
+	return builder, errors.New("from Izar on a builder is known by its post-quantum key, and this one's is not at hand")
 }
 
 // Builder looks a key up in the head state of a node that is in sync. It fails until the head is in Gloas.
@@ -92,7 +96,7 @@ func (c *Client) BuilderAfter(ctx context.Context, block BidBlock, key auction.P
 	})
 	// Only this relay's file says that the key is the builder's, so its absence says nothing that another relay could go by.
 	if err == nil && found.Status == Unknown && c.network.InIzar(block.Slot) {
-		err = errors.New("the chain has no builder with the key in builder_pq_key_file")
+		err = errors.New("the chain has no builder with the post-quantum key that this relay holds")
 	}
 	return found, err
 }
@@ -104,6 +108,30 @@ func (n *node) builderIn(ctx context.Context, state string, key auction.PublicKe
 		return Builder{Status: Unknown}, err
 	}
 	return reply.Data[0], err
+}
+
+// Owed is the spec's get_pending_balance_to_withdraw_for_builder, in the head state.
+func (c *Client) Owed(ctx context.Context, builder uint64) (stake.Gwei, error) {
+	type debt struct {
+		Builder uint64     `json:"builder_index,string"`
+		Amount  stake.Gwei `json:"amount,string"`
+	}
+	return firstAnswer(ctx, c, func(n *node, ctx context.Context) (owed stake.Gwei, err error) {
+		var payments []struct{ Withdrawal debt }
+		var debts []debt
+		// A debt moves from the first list to the second, so this order misses none.
+		const state = "/eth/v1/beacon/states/head/"
+		err = errors.Join(n.get(ctx, state+"builder_pending_payments", &payments), n.get(ctx, state+"builder_pending_withdrawals", &debts))
+		for _, payment := range payments {
+			debts = append(debts, payment.Withdrawal)
+		}
+		for _, d := range debts {
+			if d.Builder == builder {
+				owed += d.Amount
+			}
+		}
+		return owed, err
+	})
 }
 
 // BidBlock is what a beacon block says of its bid. One from before Gloas has only its slot and parent.

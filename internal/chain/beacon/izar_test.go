@@ -105,7 +105,7 @@ func TestEveryKeyChangesAtIzar(t *testing.T) {
 		parent, err := client.BidBlock(t.Context(), plan.Slot(8).Final().Attributes.ParentRoot)
 		require.NoError(t, err)
 		_, err = client.Builder(t.Context(), builder)
-		require.ErrorContains(t, err, "builder_pq_key_file")
+		require.ErrorContains(t, err, "is not at hand")
 		client.KnowAs(builder, xmss.PublicKey{8})
 		_, err = client.BuilderAfter(t.Context(), parent, builder)
 		require.ErrorContains(t, err, "no builder with the key", "a relay with the wrong key must not tell others that there is no stake")

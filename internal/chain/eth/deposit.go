@@ -31,14 +31,32 @@ type Transaction struct {
 
 // BuilderDeposit returns the call to the contract of EIP-8282 that registers a key as a builder, or adds to its stake.
 func BuilderDeposit(network *Network, chainID uint64, key *SecretKey, withdrawTo Address, amount Gwei) Transaction {
-	credentials := make([]byte, 32)
-	credentials[0] = builderCredentials
-	copy(credentials[len(credentials)-len(withdrawTo):], withdrawTo[:])
-	message := &phase0.DepositMessage{PublicKey: phase0.BLSPubKey(key.Public()), WithdrawalCredentials: credentials, Amount: phase0.Gwei(amount)}
-	signature := key.Sign(rootOf(message), newDomain([4]byte{0x0e}, network.GenesisVersion, auction.Hash{}))
-	value := new(big.Int).SetUint64(uint64(amount + depositFee))
+	message := &phase0.DepositMessage{PublicKey: phase0.BLSPubKey(key.Public()), WithdrawalCredentials: credentialsOf(withdrawTo), Amount: phase0.Gwei(amount)}
+	return depositOf(chainID, key.Public(), withdrawTo, amount, key.Sign(rootOf(message), newDomain([4]byte{0x0e}, network.GenesisVersion, auction.Hash{})))
+}
+
+// BuilderTopUp adds to a stake without its key, as the chain checks only a first deposit's signature. It is lost if the chain has no such builder.
+func BuilderTopUp(chainID uint64, builder auction.PublicKey, withdrawTo Address, amount Gwei) Transaction {
+	return depositOf(chainID, builder, withdrawTo, amount, Signature{})
+}
+
+// BuilderExit returns the call that exits a builder. From Izar on, its key is as PQKey gives it.
+func BuilderExit(chainID uint64, owner Address, builder auction.PublicKey) Transaction {
+	return Transaction{ChainID: hexutil.Uint64(chainID), From: new(common.Address(owner)), To: params.BuilderExitAddress, Value: inWei(depositFee), Data: builder[:]}
+}
+
+func depositOf(chainID uint64, builder auction.PublicKey, withdrawTo Address, amount Gwei, signature Signature) Transaction {
 	return Transaction{
-		ChainID: hexutil.Uint64(chainID), To: params.BuilderDepositAddress, Value: (*hexutil.Big)(value.Mul(value, big.NewInt(params.GWei))),
-		Data: slices.Concat(message.PublicKey[:], credentials, binary.BigEndian.AppendUint64(nil, uint64(amount)), signature[:]),
+		ChainID: hexutil.Uint64(chainID), To: params.BuilderDepositAddress, Value: inWei(amount + depositFee),
+		Data: slices.Concat(builder[:], credentialsOf(withdrawTo), binary.BigEndian.AppendUint64(nil, uint64(amount)), signature[:]),
 	}
+}
+
+func credentialsOf(withdrawTo Address) []byte {
+	return slices.Concat([]byte{builderCredentials}, make([]byte, 11), withdrawTo[:])
+}
+
+func inWei(amount Gwei) *hexutil.Big {
+	wei := new(big.Int).SetUint64(uint64(amount))
+	return (*hexutil.Big)(wei.Mul(wei, big.NewInt(params.GWei)))
 }

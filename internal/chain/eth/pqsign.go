@@ -26,7 +26,7 @@ type Signing struct {
 }
 
 // ErrNoPQKey is why a builder without a PQSigner signs nothing from Izar on.
-var ErrNoPQKey = errors.New("from Izar on the builder signs with its post-quantum key, and builder_pq_key_file is not set")
+var ErrNoPQKey = errors.New("from Izar on the builder signs with its post-quantum key, and this relay does not hold it")
 
 // PQKey gives a post-quantum key the 48 bytes that traces, duties and records have room for.
 func PQKey(key xmss.PublicKey) (padded auction.PublicKey) {

@@ -45,6 +45,29 @@ func TestTheContractTurnsADepositIntoAValidRequest(t *testing.T) {
 	require.ErrorContains(t, err, "would be lost")
 }
 
+func TestTheContractsTakeATopUpAndAnExit(t *testing.T) {
+	queue := func(tx eth.Transaction, code []byte) []byte {
+		world, err := state.New(types.EmptyRootHash, state.NewDatabaseForTesting())
+		require.NoError(t, err)
+		sender := common.Address(ethtest.CoopOwner)
+		world.SetCode(tx.To, code, tracing.CodeChangeGenesis)
+		world.SetBalance(sender, uint256.MustFromBig(tx.Value.ToInt()), tracing.BalanceIncreaseGenesisBalance)
+		_, _, err = runtime.Call(tx.To, tx.Data, &runtime.Config{State: world, Origin: sender, Value: tx.Value.ToInt()})
+		require.NoError(t, err)
+		queued, _, err := runtime.Call(tx.To, nil, &runtime.Config{State: world, Origin: params.SystemAddress})
+		require.NoError(t, err)
+		return queued
+	}
+	builder := coop.Key.Public()
+	require.Equal(t, slices.Concat(ethtest.CoopOwner[:], builder[:]), queue(eth.BuilderExit(1, ethtest.CoopOwner, builder), params.BuilderExitCode))
+
+	topUp := eth.BuilderTopUp(1, builder, ethtest.CoopOwner, 3e9)
+	request, err := ethtest.ReadDeposit(ethtest.Network(eth.Gloas, genesis, 1), topUp, func(key auction.PublicKey) bool { return key == builder })
+	require.NoError(t, err)
+	require.EqualValues(t, 3e9, request.Amount)
+	require.Equal(t, ethtest.Encode(request, true), queue(topUp, params.BuilderDepositCode))
+}
+
 func TestABlockThatPaysTheWalletIsBidFromTheStake(t *testing.T) {
 	f := newFixture(eth.Gloas, 2000, 0)
 	f.bid.FeeRecipient, f.bid.Value = ethtest.CoopWallet, auction.Wei(7e9+999)

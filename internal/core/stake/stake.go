@@ -22,8 +22,8 @@ const (
 	clearing = 4
 	// A missed payload's debt joins that queue within pendingEpochs, and no reorg is taken to be deeper.
 	pendingEpochs = 2
-	// maxEpochs is how far back an audit reads.
-	maxEpochs = 32
+	// MaxEpochs is how far back an audit reads.
+	MaxEpochs = 32
 )
 
 // Refused is the code for a bid that the stake may not back.
@@ -37,7 +37,9 @@ type Block struct {
 	Payload, BuiltOn auction.Hash
 	Builder          uint64
 	Value            Gwei
-	// Sale is Sold for another builder's block only if that builder was the network's then.
+	// Former is set if Builder was the network's in that slot, and the network has since moved to another.
+	Former bool
+	// Sale is Sold only if the builder was the network's then.
 	Sale Sale
 }
 
@@ -56,8 +58,8 @@ const (
 type Builder struct {
 	Index   uint64
 	Balance Gwei
-	// Since is a slot before which it made no bid.
-	Since auction.Slot
+	// Since is a slot before which it made no bid, and Began one before which no builder did.
+	Since, Began auction.Slot
 }
 
 // Account is the builder's standing on one branch.
@@ -73,18 +75,24 @@ type Account struct {
 	Settled, Unread auction.Slot
 	// Stray is the latest slot, of those that the book has yet to settle, whose block took stake and was not the relays'.
 	Stray auction.Slot
+	// Pace is what the network has lately spent in a slot.
+	Pace Gwei
 }
 
 // Audit reads the branch that ends in tip, back to where its debts are paid and the book takes over.
 func Audit(book Book, builder Builder, tip auction.Hash, epoch auction.Slot, lookUp func(root auction.Hash) (Block, error)) (Account, error) {
-	blocks, cleared, err := readBranch(max(book.Audited, builder.Since), builder.Since, tip, epoch, lookUp)
+	since := builder.Since
+	if book.Audited > 0 { // an earlier builder may have sold blocks that the book has yet to settle
+		since = builder.Began
+	}
+	blocks, cleared, err := readBranch(max(book.Audited, since), since, tip, epoch, lookUp)
 	if err != nil {
 		return Account{}, err
 	}
 	// Relays settle whole epochs, so that they seldom write, and write the same.
 	a := Account{Balance: builder.Balance, Takings: book.Takings, Settled: (cleared - min(cleared, pendingEpochs*epoch)) / epoch * epoch}
 	for _, b := range blocks {
-		if b.Builder == builder.Index && b.Value > 0 && b.Sale == Unknown && b.Slot > max(book.Audited, builder.Since) {
+		if (b.Former || b.Builder == builder.Index && b.Slot > builder.Since) && b.Value > 0 && b.Sale == Unknown && b.Slot > book.Audited {
 			a.Settled = min(a.Settled, (b.Slot-1)/epoch*epoch) // or its takings would be left out for good
 		}
 	}
@@ -96,6 +104,11 @@ func Audit(book Book, builder Builder, tip auction.Hash, epoch auction.Slot, loo
 			found.Takings += b.valueIf(b.Slot <= a.Settled)
 		}
 		switch {
+		// A former builder owes for its own blocks. But its miss stops the stake, or each move could lose one bid more.
+		case b.Former && i == 0:
+			a.Awaited = &b
+		case b.Former && blocks[i-1].BuiltOn != b.Payload:
+			found.Missed = max(found.Missed, b.Slot)
 		case b.Builder != builder.Index || b.Slot < builder.Since:
 		case i == 0:
 			a.Awaited, a.Owed = &b, b.Value
@@ -109,10 +122,10 @@ func Audit(book Book, builder Builder, tip auction.Hash, epoch auction.Slot, loo
 			}
 		}
 	}
-	if oldest := blocks[len(blocks)-1].Slot; oldest > max(book.Audited, builder.Since) {
+	if oldest := blocks[len(blocks)-1].Slot; oldest > max(book.Audited, since) {
 		a.Unread, found = oldest, Book{Missed: found.Missed}
 	}
-	a.Book = book.Merge(found)
+	a.Book, a.Pace = book.Merge(found), paceOf(blocks, builder)
 	return a, nil
 }
 
@@ -134,7 +147,7 @@ func readBranch(audited, since auction.Slot, root auction.Hash, epoch auction.Sl
 			}
 		}
 		blocks, root = append(blocks, b), b.Parent
-		reach := blocks[0].Slot - min(blocks[0].Slot, maxEpochs*epoch)
+		reach := blocks[0].Slot - min(blocks[0].Slot, MaxEpochs*epoch)
 		paid := b.Slot+(pendingEpochs+1)*epoch <= cleared
 		if b.Slot <= max(since, reach) || paid && (b.Slot <= audited || audited < reach) {
 			return blocks, cleared, nil

@@ -41,7 +41,7 @@ func (b *branch) audit(t *testing.T, book stake.Book) stake.Account {
 			block.Builder, block.Value, block.Sale = ours, 10, stake.Sold
 		}
 		if slot < b.changed {
-			block.Builder = ours + 1
+			block.Builder, block.Former = ours+1, block.Sale == stake.Sold
 		}
 		if delivered, bid := b.delivered[slot-1]; bid && !delivered {
 			block.BuiltOn = name(slot - 2)

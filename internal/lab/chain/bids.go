@@ -54,7 +54,7 @@ func (s *Server) publishBid(w http.ResponseWriter, r *http.Request) {
 		Served: history.Rank{Value: history.Value(bid.Value()), BlockHash: history.Hash(bid.BlockHash())},
 	}
 	s.recordLeaf(bid.PQSignature, a.Slot, false, func() (auction.Hash, error) { return bid.Message.HashTreeRoot() })
-	if st := s.standingAfter(parent.block); st != nil {
+	if st := s.standingAfter(s.plan.builderAt(uint64(bid.Message.BuilderIndex)), parent.block); st != nil {
 		gossip.Limit = int((st.balance - min(st.balance, st.pending)) / 1e9)
 	}
 	if err = s.flawIn(bid, parent); err != nil {
@@ -104,7 +104,7 @@ func (s *Server) flawIn(bid ethtest.PayloadBid, parent *Parent) error {
 	case bid.Message.GasLimit != s.plan.gasLimit:
 		return errors.New("the bid's gas limit is not the one that its proposer prefers")
 	}
-	return cmp.Or(bid.Check(s.plan.network, parent.Attributes, s.plan.builderKeyAt(parent.Attributes.Slot)), s.checkCover(bid, parent.block))
+	return cmp.Or(bid.CheckAmong(s.plan.network, parent.Attributes, s.plan.BuilderKeys(parent.Attributes.Slot)), s.checkCover(bid, parent.block))
 }
 
 // passOn gossips a sound bid, or says why peers would ignore it.

@@ -2,11 +2,10 @@ package chain
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
@@ -21,51 +20,23 @@ const (
 	finalityEpochs = 2
 )
 
-// builder is the one that the chain has room for, at the index of ethtest.OnChainBuilder.
-type builder struct {
-	mu  sync.Mutex
-	key auction.PublicKey
-	// deposits are in order. The first names the owner.
-	deposits []deposit
-	// sales has each scripted block's, once it has been asked for.
-	sales map[auction.Hash]func() *sale
-	pqKey atomic.Pointer[pqRegistration]
-}
-
-type deposit struct {
-	slot   auction.Slot
-	amount eth.Gwei
-	owner  eth.Address
-}
-
-// SetBuilder replaces the builder's key. If it is not deposited, the chain has no builder until a deposit is sent.
-func (p *Plan) SetBuilder(key auction.PublicKey, deposited bool) {
-	p.builder.mu.Lock()
-	defer p.builder.mu.Unlock()
-	p.builder.key, p.builder.deposits, p.builder.sales = key, nil, map[auction.Hash]func() *sale{}
-	if deposited {
-		p.builder.deposits = []deposit{{amount: stake.Reserve + eth.Gwei(p.script.StakeETH*1e9), owner: ethtest.CoopOwner}}
-	}
-}
-
-// BuilderKey returns the key that must sign bids and envelopes.
-func (p *Plan) BuilderKey() auction.PublicKey {
-	p.builder.mu.Lock()
-	defer p.builder.mu.Unlock()
-	return p.builder.key
-}
-
-// standing is the builder's entry in the state after a block.
+// standing is a builder's entry in the state after a block.
 type standing struct {
 	first            deposit
-	active           bool
+	status           string
+	withdrawable     uint64
 	balance, pending eth.Gwei
 }
 
-// standingAfter returns nil if there is no builder yet.
-func (s *Server) standingAfter(tip *block) *standing {
+func (st *standing) isActive() bool { return st.status == "active" }
+
+// standingAfter returns nil if there is no such builder yet, or Izar has removed it.
+func (s *Server) standingAfter(of *builder, tip *block) *standing {
+	if of == nil || s.plan.exitedAt(of, tip.slot) {
+		return nil
+	}
 	s.plan.builder.mu.Lock()
-	deposits := slices.DeleteFunc(slices.Clone(s.plan.builder.deposits), func(d deposit) bool { return d.slot > tip.slot })
+	deposits, exit := slices.DeleteFunc(slices.Clone(of.deposits), func(d deposit) bool { return d.slot > tip.slot }), of.exit
 	s.plan.builder.mu.Unlock()
 	if len(deposits) == 0 {
 		return nil
@@ -73,13 +44,18 @@ func (s *Server) standingAfter(tip *block) *standing {
 	final := func(slot auction.Slot) bool {
 		return s.plan.network.Epoch(slot)+finalityEpochs <= s.plan.network.Epoch(tip.slot)
 	}
-	st := &standing{first: deposits[0], active: deposits[0].slot == 0 || final(deposits[0].slot)}
+	st := &standing{first: deposits[0], status: "pending", withdrawable: eth.Never}
+	if exit != 0 && exit <= tip.slot {
+		st.status, st.withdrawable = "exited", s.plan.network.Epoch(exit)+withdrawableAfter
+	} else if deposits[0].slot == 0 || final(deposits[0].slot) {
+		st.status = "active"
+	}
 	for _, d := range deposits {
 		st.balance += d.amount
 	}
 	for b, child := tip, (*block)(nil); b != nil && s.plan.script.HasStake(); b, child = b.parent, b {
 		switch sold := s.saleIn(b); {
-		case sold == nil:
+		case sold == nil || sold.builder != of.index:
 		case final(b.slot) || child != nil && s.plan.builtOn(child) == sold.payload:
 			st.balance -= sold.value
 		default:
@@ -91,8 +67,9 @@ func (s *Server) standingAfter(tip *block) *standing {
 
 // checkCover is the spec's is_active_builder and can_builder_cover_bid.
 func (s *Server) checkCover(bid ethtest.PayloadBid, parent *block) error {
-	st := s.standingAfter(parent)
-	if st == nil || !st.active || s.plan.exitedAt(auction.Slot(bid.Message.Slot)) || stake.Reserve+st.pending+eth.Gwei(bid.Message.Value) > st.balance {
+	of := s.plan.builderAt(uint64(bid.Message.BuilderIndex))
+	st := s.standingAfter(of, parent)
+	if st == nil || !st.isActive() || s.plan.exitedAt(of, auction.Slot(bid.Message.Slot)) || stake.Reserve+st.pending+eth.Gwei(bid.Message.Value) > st.balance {
 		return fmt.Errorf("the builder is not active, or cannot cover a bid of %d gwei", bid.Message.Value)
 	}
 	return nil
@@ -107,15 +84,18 @@ func (s *Server) postBuilders(w http.ResponseWriter, r *http.Request) {
 		writeError(w, http.StatusBadRequest, "the request is malformed, or the state is unknown or from before Gloas")
 		return
 	}
-	rows, key := []object{}, keyText(s.plan.builderKeyAt(b.slot))
-	if st := s.standingAfter(b); st != nil && !s.plan.exitedAt(b.slot) && (len(request.IDs) == 0 || slices.Contains(request.IDs, key)) {
-		rows = append(rows, object{
-			"index": text(ethtest.OnChainBuilder().Index), "status": map[bool]string{true: "active", false: "pending"}[st.active],
-			"builder": object{
+	rows := []object{}
+	for _, of := range s.plan.builders() {
+		key := keyText(s.plan.keyAt(of, b.slot))
+		if len(request.IDs) > 0 && !slices.Contains(request.IDs, key) && !slices.Contains(request.IDs, text(of.index)) {
+			continue
+		}
+		if st := s.standingAfter(of, b); st != nil {
+			rows = append(rows, object{"index": text(of.index), "status": st.status, "builder": object{
 				"pubkey": key, "version": "0", "execution_address": text(st.first.owner), "balance": text(st.balance),
-				"deposit_epoch": text(s.plan.network.Epoch(st.first.slot)), "withdrawable_epoch": text(eth.Never),
-			},
-		})
+				"deposit_epoch": text(s.plan.network.Epoch(st.first.slot)), "withdrawable_epoch": text(st.withdrawable),
+			}})
+		}
 	}
 	writeState(w, rows)
 }
@@ -145,21 +125,27 @@ func (s *Server) postDeposit(w http.ResponseWriter, r *http.Request) {
 		writeError(w, http.StatusBadRequest, "send the transaction that `tollgate builder-deposit` printed for this chain")
 		return
 	}
-	request, err := ethtest.ReadDeposit(s.plan.network, tx)
-	if err == nil && auction.PublicKey(request.Pubkey) != s.plan.BuilderKey() {
-		err = fmt.Errorf("this chain takes deposits only for %s", s.plan.BuilderKey())
-	}
-	if err != nil {
+	if slot, err := s.takeDeposit(tx); err != nil {
 		writeError(w, http.StatusBadRequest, err.Error())
-		return
+	} else {
+		writeData(w, object{"slot": text(slot)})
 	}
-	if s.plan.network.InIzar(s.latest().head.slot + 1) {
-		writeError(w, http.StatusBadRequest, "Izar refunds deposits to the old contract")
-		return
+}
+
+// takeDeposit refuses what a real chain would lose or refund.
+func (s *Server) takeDeposit(tx eth.Transaction) (auction.Slot, error) {
+	head := s.latest().head
+	request, err := ethtest.ReadDeposit(s.plan.network, tx, func(key auction.PublicKey) bool { return s.standingAfter(s.plan.builderWith(key), head) != nil })
+	switch {
+	case err != nil:
+		return 0, err
+	case s.plan.network.InIzar(head.slot + 1):
+		return 0, errors.New("from Izar on, deposits to the old contract are refunded")
 	}
-	made := deposit{slot: s.latest().head.slot + 1, amount: eth.Gwei(request.Amount), owner: eth.Address(request.WithdrawalCredentials[12:])}
+	made := deposit{slot: head.slot + 1, amount: eth.Gwei(request.Amount), owner: eth.Address(request.WithdrawalCredentials[12:])}
 	s.plan.builder.mu.Lock()
 	defer s.plan.builder.mu.Unlock()
-	s.plan.builder.deposits = append(s.plan.builder.deposits, made)
-	writeData(w, object{"slot": text(made.slot)})
+	to := s.plan.builder.add(auction.PublicKey(request.Pubkey))
+	to.deposits = append(to.deposits, made)
+	return made.slot, nil
 }

@@ -65,7 +65,7 @@ func (s *Server) importEnvelope(envelope *ethtest.Envelope, digest auction.Hash,
 }
 
 func (p *Plan) checkEnvelope(envelope *ethtest.Envelope, b *importedBlock) error {
-	if err := envelope.Check(p.network, b.BeaconBlock, b.parent.Attributes, p.builderKeyAt(b.parent.Attributes.Slot)); err != nil {
+	if err := envelope.Check(p.network, b.BeaconBlock, b.parent.Attributes, p.BuilderKeys(b.parent.Attributes.Slot)[uint64(b.Bid().Message.BuilderIndex)]); err != nil {
 		return err
 	}
 	if bytes.HasPrefix(envelope.Message().Payload.ExtraData, []byte(InvalidExtraData)) {

@@ -142,7 +142,7 @@ func (s *Server) importBlock(b ethtest.BeaconBlock) error {
 	case bytes.HasPrefix(b.Message.Body.Graffiti[:], []byte(InvalidGraffiti)):
 		return errors.New("invalid state root")
 	}
-	if err := s.plan.checked.once(sha256.Sum256(b.SSZ()), func() error { return b.Check(s.plan.network, parent.Attributes, s.plan.builderKeyAt(slot)) }); err != nil {
+	if err := s.plan.checked.once(sha256.Sum256(b.SSZ()), func() error { return b.CheckAmong(s.plan.network, parent.Attributes, s.plan.BuilderKeys(slot)) }); err != nil {
 		return err
 	}
 	if err := s.checkCover(b.Bid(), parent.block); err != nil && s.plan.network.InGloas(parent.block.slot) {

@@ -13,23 +13,27 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
 
-// RegisterPQKey gives the builder a post-quantum key from genesis on.
-func (p *Plan) RegisterPQKey(key xmss.PublicKey) { p.builder.pqKey.Store(&pqRegistration{key: key}) }
+// RegisterPQKey gives the first builder a post-quantum key from genesis on.
+func (p *Plan) RegisterPQKey(key xmss.PublicKey) { p.RegisterPQKeyOf(p.BuilderKey(), key) }
 
-// builderKeyAt returns the key that must sign a slot's bids and envelopes. Izar gives a builder that has registered none a key that nobody holds.
-func (p *Plan) builderKeyAt(slot auction.Slot) auction.PublicKey {
-	key := p.BuilderKey()
-	if !p.network.InIzar(slot) {
-		return key
-	} else if registered := p.builder.pqKey.Load(); registered != nil {
-		return eth.PQKey(registered.key)
-	}
-	return eth.PQKey(xmss.PublicKey(key[:]))
+// RegisterPQKeyOf does that for any builder that has been added.
+func (p *Plan) RegisterPQKeyOf(builder auction.PublicKey, key xmss.PublicKey) {
+	p.builderWith(builder).pqKey.Store(&pqRegistration{key: key})
 }
 
-// exitedAt reports whether Izar has exited the builder by a slot.
-func (p *Plan) exitedAt(slot auction.Slot) bool {
-	return p.network.InIzar(slot) && p.builder.pqKey.Load() == nil
+// keyAt returns the key that must sign a builder's bids and envelopes in a slot. Izar gives one that has registered none a key that nobody holds.
+func (p *Plan) keyAt(b *builder, slot auction.Slot) auction.PublicKey {
+	if !p.network.InIzar(slot) {
+		return b.key
+	} else if registered := b.pqKey.Load(); registered != nil {
+		return eth.PQKey(registered.key)
+	}
+	return eth.PQKey(xmss.PublicKey(b.key[:]))
+}
+
+// exitedAt reports whether Izar has exited a builder by a slot.
+func (p *Plan) exitedAt(b *builder, slot auction.Slot) bool {
+	return p.network.InIzar(slot) && b.pqKey.Load() == nil
 }
 
 // validatorKeyAt returns a validator's key in a slot's state.

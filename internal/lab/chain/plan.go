@@ -28,7 +28,8 @@ type Plan struct {
 	validators func() *validatorSet
 	checked    checkedBlocks
 	gossiped   gossipedBlocks
-	builder    builder
+	builder    registry
+	wallets    wallets
 	market     market
 	// servers are those of this process, which hear of each other's Gloas blocks.
 	servers []*Server

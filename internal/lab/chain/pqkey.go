@@ -32,9 +32,9 @@ func (s *Server) postPQRegistration(w http.ResponseWriter, r *http.Request) {
 		writeError(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	head := s.latest().head
-	if st := s.standingAfter(head); st != nil && st.first.owner == eth.Address(*tx.From) && builder == s.plan.BuilderKey() && !s.plan.network.InIzar(head.slot) {
-		s.plan.builder.pqKey.Store(&pqRegistration{key, head.slot})
+	head, of := s.latest().head, s.plan.builderWith(builder)
+	if st := s.standingAfter(of, head); st != nil && st.first.owner == eth.Address(*tx.From) && !s.plan.network.InIzar(head.slot) {
+		of.pqKey.Store(&pqRegistration{key, head.slot})
 	}
 	writeData(w, object{"slot": text(head.slot)})
 }
@@ -47,8 +47,10 @@ func (s *Server) getState(w http.ResponseWriter, _ *http.Request) {
 	copy(state[8:], s.plan.network.GenesisValidatorsRoot[:])
 	binary.LittleEndian.PutUint32(state[firstOffset:], fixedSize)
 	binary.LittleEndian.PutUint32(state[fixedSize-4:], fixedSize+listsSize)
-	if registered, builder := s.plan.builder.pqKey.Load(), s.plan.BuilderKey(); registered != nil {
-		state = binary.LittleEndian.AppendUint64(slices.Concat(state, builder[:], registered.key[:]), uint64(registered.slot))
+	for _, b := range s.plan.builders() {
+		if registered := b.pqKey.Load(); registered != nil {
+			state = binary.LittleEndian.AppendUint64(slices.Concat(state, b.key[:], registered.key[:]), uint64(registered.slot))
+		}
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Eth-Consensus-Version", s.forks().ForkIn(s.plan.network.Epoch(s.latest().head.slot)).String())

@@ -18,11 +18,14 @@ import (
 // sale is the bid that a scripted block stands for: that of the block which was published in its place.
 // Builders sign ahead, so the script alone names the chain's blocks. A sale changes only what one contains.
 type sale struct {
-	value eth.Gwei
+	builder uint64
+	value   eth.Gwei
 	// payload is the scripted block's if the envelope came, and otherwise one that nothing builds on.
 	payload auction.Hash
 	// bid is the hash that the payload really has.
 	bid auction.Hash
+	// payment is the payload's last transaction, if that pays an account.
+	payment *types.Transaction
 	// published is kept only for an engine, on whose chain payload is always the bid's.
 	published importedBlock
 }
@@ -34,7 +37,7 @@ func (s *Server) bidIn(b *block) object {
 		"builder_index": text(uint64(math.MaxUint64)), "value": "0",
 	}
 	if sold := s.saleIn(b); sold != nil {
-		bid["block_hash"], bid["builder_index"], bid["value"] = text(sold.payload), text(ethtest.OnChainBuilder().Index), text(sold.value)
+		bid["block_hash"], bid["builder_index"], bid["value"] = text(sold.payload), text(sold.builder), text(sold.value)
 		if sold.bid != sold.payload {
 			bid["devnet_stands_for"] = text(sold.bid)
 		}
@@ -86,13 +89,14 @@ func (s *Server) settle(b *block) *sale {
 	if published.parent == nil {
 		return nil
 	}
-	sold := &sale{value: eth.Gwei(published.Bid().Message.Value), payload: published.Bid().BlockHash(), bid: published.Bid().BlockHash()}
+	sold := &sale{builder: uint64(published.Bid().Message.BuilderIndex), value: eth.Gwei(published.Bid().Message.Value), payload: published.Bid().BlockHash(), bid: published.Bid().BlockHash()}
 	if p.execution != nil {
 		sold.published = published
 	} else if published.envelope != nil {
 		sold.payload = b.hash
 	}
 	if sold.value > 0 {
+		sold.payment = paymentIn(published.envelope)
 		s.options.Recorder.Record(p.debtOf(b, published))
 	}
 	return sold
@@ -139,10 +143,19 @@ func (p *Plan) finalChildOf(b *block) *block {
 	return nil
 }
 
+func paymentIn(envelope *ethtest.Envelope) *types.Transaction {
+	if envelope == nil {
+		return nil
+	}
+	last, transactions := new(types.Transaction), envelope.Message().Payload.Transactions
+	if last.UnmarshalBinary(transactions[len(transactions)-1]) != nil || last.To() == nil {
+		return nil
+	}
+	return last
+}
+
 func paidToWallet(envelope *ethtest.Envelope) (paid auction.Value) {
-	var last types.Transaction
-	transactions := envelope.Message().Payload.Transactions
-	if last.UnmarshalBinary(transactions[len(transactions)-1]) == nil && last.To() != nil && eth.Address(*last.To()) == ethtest.CoopWallet {
+	if last := paymentIn(envelope); last != nil && eth.Address(*last.To()) == ethtest.CoopWallet {
 		last.Value().FillBytes(paid[:])
 	}
 	return paid

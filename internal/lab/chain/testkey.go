@@ -15,13 +15,18 @@ const spareSlots = 32
 var testKeys sync.Map
 
 // TestKey returns the builder's post-quantum key for a run of so many slots, or nil if it is to have none. Its seed is no secret.
-func (s Script) TestKey(slots int) *xmss.Tree {
+func (s Script) TestKey(slots int) *xmss.Tree { return s.testKey(slots, 1) }
+
+// SpareTestKey is TestKey for a second builder.
+func (s Script) SpareTestKey(slots int) *xmss.Tree { return s.testKey(slots, 2) }
+
+func (s Script) testKey(slots int, seed byte) *xmss.Tree {
 	if !s.HasIzar() || s.NoPQKey {
 		return nil
 	}
 	height := min(bits.Len(uint(slots+spareSlots)*leases.PerSlot), xmss.MaxHeight) //nolint:gosec // a scenario has some slots
-	grow, _ := testKeys.LoadOrStore(height, sync.OnceValue(func() *xmss.Tree {
-		tree, err := xmss.NewTree(xmss.Seed{1}, height, nil)
+	grow, _ := testKeys.LoadOrStore([2]int{height, int(seed)}, sync.OnceValue(func() *xmss.Tree {
+		tree, err := xmss.NewTree(xmss.Seed{seed}, height, nil)
 		if err != nil {
 			panic(err) // spareSlots are more than the smallest key has
 		}

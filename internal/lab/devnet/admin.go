@@ -43,8 +43,9 @@ type status struct {
 		Replicated       uint64 `json:"launches"`
 	} `json:"counters"`
 	Roster struct {
-		From   uint64   `json:"from_slot"`
-		Voters []string `json:"voters"`
+		Version uint32   `json:"version"`
+		From    uint64   `json:"from_slot"`
+		Voters  []string `json:"voters"`
 	} `json:"roster"`
 	Level           membership.Levels `json:"level"`
 	PeakMemoryBytes uint64            `json:"peak_memory_bytes"`

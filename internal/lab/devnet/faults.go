@@ -40,6 +40,8 @@ func (d *Devnet) breakWith(ctx context.Context, f *scenario.Fault, c cast) (Heal
 		return d.rollingRestart(ctx, relays, f.Level)
 	case scenario.ChangeOver:
 		return d.changeOver(ctx, relays)
+	case scenario.Expel:
+		return d.expel(relays)
 	case scenario.Rollback:
 		return d.rollBack(relays)
 	case scenario.Freeze:

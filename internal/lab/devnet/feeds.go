@@ -114,6 +114,7 @@ func (d *Devnet) startScript(genesis time.Time) (err error) {
 	}
 	d.Plan.SetBuilder(d.BuilderKey.Public(), !d.Undeposited)
 	d.Plan.RegisterTestKey(d.Scenario.Slots)
+	d.fundSpare()
 	if d.chain = load.Scripted(d.Plan); d.engine != nil {
 		d.Plan.Execute(d.engine)
 		d.chain = load.Executed(d.Plan, d.engine)

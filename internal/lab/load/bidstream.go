@@ -76,7 +76,7 @@ func (h *headerReply) offerIn(m streamed, chain Chain) history.Offer {
 		err = errors.New("the message is not a bid of the slot's fork")
 	} else if err == nil {
 		offer.Served = rankRecord(auction.Rank{Value: bid.Value(), BlockHash: bid.BlockHash()})
-		err = bid.Check(chain.Network(), h.parent, chain.BuilderKey())
+		err = bid.CheckAmong(chain.Network(), h.parent, chain.BuilderKeys(h.parent.Slot))
 	}
 	if err != nil {
 		offer.Flaw = err.Error()

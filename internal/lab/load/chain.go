@@ -18,8 +18,8 @@ import (
 // Chain is what clients know of the chain. Get one from Scripted or Follow.
 type Chain interface {
 	Network() *eth.Network
-	// BuilderKey is the on-chain builder's.
-	BuilderKey() auction.PublicKey
+	// BuilderKeys are the on-chain builders'.
+	BuilderKeys(auction.Slot) ethtest.BuilderKeys
 	// staked reports whether the network bids from its stake.
 	staked() bool
 	// foreseen reports whether slots are known before they happen.
@@ -108,11 +108,13 @@ func (f *followed) update(view auction.FeedView, now time.Time) {
 	}
 }
 
-func (f *followed) Network() *eth.Network       { return f.client.Network() }
-func (*followed) BuilderKey() auction.PublicKey { return ethtest.OnChainBuilder().Key.Public() }
-func (*followed) staked() bool                  { return false }
-func (*followed) foreseen() bool                { return false }
-func (*followed) missed(auction.Slot) bool      { return false }
+func (f *followed) Network() *eth.Network { return f.client.Network() }
+func (*followed) BuilderKeys(auction.Slot) ethtest.BuilderKeys {
+	return ethtest.OnlyBuilder(ethtest.OnChainBuilder().Key.Public())
+}
+func (*followed) staked() bool             { return false }
+func (*followed) foreseen() bool           { return false }
+func (*followed) missed(auction.Slot) bool { return false }
 
 func (f *followed) parents(slot auction.Slot) []*chain.Parent {
 	f.mu.Lock()

@@ -157,7 +157,7 @@ func (h *headerReply) parse(chain Chain) (_ offered, check func() error, err err
 	network := chain.Network()
 	if network.InGloas(h.parent.Slot) {
 		bid, err := ethtest.ParsePayloadBid(h.answer.body, h.answer.isSSZ())
-		return bid, func() error { return bid.Check(network, h.parent, chain.BuilderKey()) }, err
+		return bid, func() error { return bid.CheckAmong(network, h.parent, chain.BuilderKeys(h.parent.Slot)) }, err
 	}
 	header, err := ethtest.ParseHeader(h.answer.body, h.answer.isSSZ())
 	return header, func() error {

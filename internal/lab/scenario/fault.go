@@ -64,6 +64,8 @@ const (
 	Restart Kind = "restart"
 	// ChangeOver takes relays from an earlier release to this one. It needs that release's program, so it is not among Kinds.
 	ChangeOver Kind = "change_over"
+	// Expel removes relays from the roster, moves to a spare builder and exits the first. It cannot be undone, so it is not among Kinds.
+	Expel Kind = "expel"
 	// Freeze suspends relays.
 	Freeze Kind = "freeze"
 	// Starve stops relays in short turns: for a Loss of the time, or three quarters, and for up to By, or 36 ms.
@@ -129,9 +131,12 @@ const (
 )
 
 func (f *Fault) validate(files tomlfile.Layers, prefix string, network *Network) {
-	if f.Kind == ChangeOver {
+	switch f.Kind {
+	case ChangeOver:
 		files.Require(level.Unnamed <= f.Level && f.Level < level.Oldest, prefix+"level", "must be the earlier release's, from %d to %d", level.Unnamed, level.Oldest-1)
-	} else {
+	case Expel:
+		files.Require(f.For.Duration == 0 && f.On == "" && f.Level == 0, prefix+"kind", "%q takes no for, on or level", Expel)
+	default:
 		requireKind(files, prefix+"kind", f.Kind)
 		files.Require(f.Level == 0 || f.Kind == Restart && f.Level >= level.Oldest, prefix+"level", "needs kind = %q, and is at least %d", Restart, level.Oldest)
 	}

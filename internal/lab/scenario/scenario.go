@@ -212,6 +212,7 @@ func (s *Scenario) validate(files tomlfile.Layers) error {
 	}
 	for i, fault := range s.Faults {
 		fault.validate(files, fmt.Sprintf("faults.%d.", i), &s.Network)
+		files.Require(fault.Kind != Expel || s.Chain.HasStake(), fmt.Sprintf("faults.%d.kind", i), "%q needs chain.stake_eth", Expel)
 	}
 	s.RandomFaults.validate(files)
 	return files.Err()

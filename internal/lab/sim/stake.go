@@ -19,6 +19,7 @@ const (
 const (
 	stakeEpoch, stakeSlots auction.Slot = 8, 500
 	ourIndex, rivalIndex                = 1, 2
+	formerIndex                         = 3
 	maxStakeBid            stake.Gwei   = 1e8
 	// paymentsPerPayload is the chain's own figure.
 	paymentsPerPayload = 15
@@ -38,6 +39,8 @@ type stakeWorld struct {
 	// resumedAt is when an operator last resumed. skipped is set if that passed over unread blocks.
 	resumedAt auction.Slot
 	skipped   bool
+	// movesEvery, if set, has the network move to a new builder that often, which gets what the last has left.
+	movesEvery auction.Slot
 }
 
 // bookKeeper is a relay, with a backup of its book.
@@ -67,8 +70,13 @@ type beaconBlock struct {
 }
 
 func (w *world) runStake() {
+	w.runStakeMoving(0)
+	w.runPolicy()
+}
+
+func (w *world) runStakeMoving(every auction.Slot) {
 	genesis := &beaconBlock{balance: stake.Reserve + maxStakeBid*pick[stake.Gwei](w.dice, 2, 20, 500), revealed: true, root: hashOf(0)}
-	s := &stakeWorld{world: w, blocks: []*beaconBlock{genesis}, head: genesis, missRate: pick(w.dice, 0.01, 0.05, 0.3)}
+	s := &stakeWorld{world: w, blocks: []*beaconBlock{genesis}, head: genesis, missRate: pick(w.dice, 0.01, 0.05, 0.3), movesEvery: every}
 	for range pick(w.dice, 1, 3, 5) {
 		s.keepers = append(s.keepers, new(bookKeeper))
 	}
@@ -86,7 +94,6 @@ func (w *world) runStake() {
 	if stopped := s.audit(k, s.head).WhyStopped(k.book); stopped != nil {
 		s.violate(Resumes, "an operator has resumed, but %v", stopped)
 	}
-	w.runPolicy()
 }
 
 func (s *stakeWorld) disturb() {
@@ -148,8 +155,15 @@ func (s *stakeWorld) resume(k *bookKeeper) {
 }
 
 func (s *stakeWorld) audit(k *bookKeeper, tip *beaconBlock) stake.Account {
-	next := tip
-	account, err := stake.Audit(k.book, stake.Builder{Index: ourIndex, Balance: tip.balance}, tip.root, stakeEpoch, func(root auction.Hash) (stake.Block, error) {
+	next, builder, moved := tip, stake.Builder{Index: ourIndex, Balance: tip.balance}, auction.Slot(0)
+	if s.movesEvery > 0 && s.slot >= s.movesEvery {
+		moved = s.slot / s.movesEvery * s.movesEvery
+		builder.Balance -= min(builder.Balance, ourShare(slices.DeleteFunc(slices.Concat(tip.pending, tip.queued), func(b *beaconBlock) bool { return b.Slot >= moved })...))
+		if k.book.Audited > 0 { // a relay with no book at all cannot know of an earlier builder
+			builder.Since = moved - 2*stakeEpoch
+		}
+	}
+	account, err := stake.Audit(k.book, builder, tip.root, stakeEpoch, func(root auction.Hash) (stake.Block, error) {
 		b := next
 		if next = b.parent; b.root != root {
 			return stake.Block{}, errors.New("the audit left its branch")
@@ -161,6 +175,9 @@ func (s *stakeWorld) audit(k *bookKeeper, tip *beaconBlock) stake.Account {
 			block.Sale = stake.Unsold
 		default:
 			block.Sale = stake.Sold
+		}
+		if b.Builder == ourIndex && b.Slot < moved {
+			block.Builder, block.Former = formerIndex, true
 		}
 		return block, nil
 	})

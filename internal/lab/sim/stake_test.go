@@ -43,3 +43,11 @@ func TestStakeThatWaitsBehindOtherPaymentsIsNotBidAgain(t *testing.T) {
 		assert.Equal(t, 2, bids, "the balance covers two bids")
 	})
 }
+
+func TestAMoveToAnotherBuilderLosesNoMissAndNoTakings(t *testing.T) {
+	tell(t, func(w story) {
+		for range 40 {
+			w.runStakeMoving(23)
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
@@ -15,6 +16,8 @@ import (
 type Amendment struct {
 	// BuilderFile is the path of a file with a whole [on_chain_builder].
 	BuilderFile string
+	// Builder moves the network to the builder with this key, and leaves the rest of the table.
+	Builder     *PublicKey
 	Wallet      *Address
 	MaxStakeBid *Ether
 	NoStake     bool
@@ -45,13 +48,16 @@ func (r *Roster) amend(a Amendment, before *Roster) error {
 		r.Relays[slices.IndexFunc(r.Relays, func(m Member) bool { return m.Name == name })].URL = a.URLs[name]
 	}
 	if r.OnChainBuilder == nil {
-		if a.Wallet != nil || a.MaxStakeBid != nil || len(a.AddURLs)+len(a.DropURLs) > 0 {
+		if a.Builder != nil || a.Wallet != nil || a.MaxStakeBid != nil || len(a.AddURLs)+len(a.DropURLs) > 0 {
 			return fmt.Errorf("%w: give one with --on-chain-builder", errNoBuilder)
 		}
 		return nil
 	}
 	b := new(*r.OnChainBuilder)
 	r.OnChainBuilder = b
+	if a.Builder != nil && *a.Builder != b.Key {
+		b.Key, b.Index = *a.Builder, nil
+	}
 	if b.Wallet, b.MaxStakeBid = cmp.Or(a.Wallet, b.Wallet), cmp.Or(a.MaxStakeBid, b.MaxStakeBid); a.NoStake {
 		b.Wallet, b.MaxStakeBid = nil, nil
 	}
@@ -86,4 +92,25 @@ func (r *Roster) CheckJoiners(before *Roster) (err error) {
 		}
 	}
 	return err
+}
+
+// ChangesFrom names the relays that join or leave, and each change to the Policy.
+func (r *Roster) ChangesFrom(before *Roster) (changes []string) {
+	onlyIn := func(a, b *Roster, verb string) {
+		var names []string
+		for _, m := range a.Relays {
+			if !slices.ContainsFunc(b.Relays, func(other Member) bool { return other.Name == m.Name && other.PeerKey == m.PeerKey }) {
+				names = append(names, m.Name)
+			}
+		}
+		if names != nil {
+			changes = append(changes, verb+" "+strings.Join(names, ", "))
+		}
+	}
+	onlyIn(before, r, "removes")
+	onlyIn(r, before, "adds")
+	for _, d := range before.Policy().Differences(r.Policy()) {
+		changes = append(changes, fmt.Sprintf("%s from %s to %s", d.Key, d.This, d.Other))
+	}
+	return changes
 }

@@ -82,7 +82,7 @@ func TestFilesAsEditorsSaveThem(t *testing.T) {
 
 func TestBadSettingsNameTheLineAndTheFix(t *testing.T) {
 	for line, want := range map[string]string{
-		`data_folder = "x"`:         `unknown key "data_folder": the keys here are admin_hosts, admin_listen, archive, archive_key_file, beacon_nodes, builder_key_file, builder_pq_key_file, bulk_mbit, data_dir`,
+		`data_folder = "x"`:         `unknown key "data_folder": the keys here are admin_hosts, admin_listen, archive, archive_key_file, beacon_nodes, builder_key_file, builder_keys, builder_pq_key_file, bulk_mbit, data_dir`,
 		`listen = "9062"`:           `listen: "9062" is not an address: write "host:port"`,
 		`listen = 9062`:             `listen: should be text in quotes`,
 		`bulk_mbit = "fast"`:        `bulk_mbit: should be a whole number`,

@@ -47,10 +47,30 @@ func readSecret(path string, into any, maker string) (*tomlfile.File, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: make it with `%s`", err, maker)
 	}
-	if info.Mode().Perm()&0o007 != 0 {
-		return nil, fmt.Errorf("%s is open to every user of this machine: run `chmod 600 %[1]s`", path)
+	if err := checkPrivate(path, info); err != nil {
+		return nil, err
 	}
 	return tomlfile.Read(path, into)
+}
+
+func checkPrivate(path string, info os.FileInfo) error {
+	if info.Mode().Perm()&0o007 != 0 {
+		return fmt.Errorf("%s is open to every user of this machine: run `chmod 600 %[1]s`", path)
+	}
+	return nil
+}
+
+// ReadSecretText reads a file that other users must not be able to read.
+func ReadSecretText(path string) (string, error) {
+	info, err := os.Stat(path)
+	if err == nil {
+		err = checkPrivate(path, info)
+	}
+	if err != nil {
+		return "", err
+	}
+	text, err := os.ReadFile(path)
+	return string(text), err
 }
 
 // Create writes the keys to a new file that only its owner can read.

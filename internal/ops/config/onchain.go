@@ -14,10 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
 )
 
-var (
-	errNoBuilder    = errors.New("the roster has no [on_chain_builder]")
-	errNoBuilderKey = errors.New("builder_key_file is not set")
-)
+var errNoBuilder = errors.New("the roster has no [on_chain_builder]")
 
 // OnChainBuilder is the builder that the whole network acts as from Gloas on.
 type OnChainBuilder struct {

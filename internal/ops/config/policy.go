@@ -175,16 +175,3 @@ func (p *Policy) Stake() (wallet eth.Address, maxBid eth.Gwei) {
 	}
 	return wallet, 0
 }
-
-// CheckBuilderKey says why a relay that holds key, or nil, cannot act as the on-chain builder.
-func (p *Policy) CheckBuilderKey(key *eth.SecretKey) error {
-	switch {
-	case p.OnChainBuilder == nil:
-		return errNoBuilder
-	case key == nil:
-		return errNoBuilderKey
-	case PublicKey(key.Public()) != p.OnChainBuilder.Key:
-		return fmt.Errorf("builder_key_file holds the key of %s, which is not the roster's on-chain builder", key.Public())
-	}
-	return nil
-}

@@ -26,7 +26,9 @@ type Relay struct {
 	// Roster and KeyFile are paths, for LoadRoster and LoadKeys.
 	Roster  string `toml:"roster"`
 	KeyFile string `toml:"key_file"`
-	// BuilderKeyFile is a path, for LoadBuilderKey. Without one the relay cannot serve proposers from Gloas on.
+	// BuilderKeys is a folder, for LoadBuilderKeys, which a running relay reads again when it changes.
+	BuilderKeys string `toml:"builder_keys,omitempty"`
+	// BuilderKeyFile is a path, for LoadBuilderKey.
 	BuilderKeyFile string `toml:"builder_key_file,omitempty"`
 	// BuilderPQKeyFile is a path, for LoadFinishedPQKey.
 	BuilderPQKeyFile string `toml:"builder_pq_key_file,omitempty"`
@@ -115,6 +117,8 @@ func Load(path string) (*Relay, error) {
 	f.Resolve("data_dir", &r.DataDir)
 	f.Resolve("roster", &r.Roster)
 	f.Resolve("key_file", &r.KeyFile)
+	r.BuilderKeys = cmp.Or(r.BuilderKeys, BuilderKeysFolder)
+	f.Resolve("builder_keys", &r.BuilderKeys)
 	f.Resolve("builder_key_file", &r.BuilderKeyFile)
 	f.Resolve("builder_pq_key_file", &r.BuilderPQKeyFile)
 	f.Resolve("archive_key_file", &r.ArchiveKeyFile)

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tollgate-relay/tollgate/internal/chain/eth"
-	"github.com/tollgate-relay/tollgate/internal/chain/xmss"
 	"github.com/tollgate-relay/tollgate/internal/payload/archive"
 	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
@@ -15,12 +13,11 @@ type Setup struct {
 	Relay  *Relay
 	Roster *Roster
 	Keys   *Keys
-	// BuilderKey is nil unless the settings name its file.
-	BuilderKey *eth.SecretKey
-	// PQKey and its tree are nil likewise.
-	PQKey  *PQKey
-	PQTree *xmss.Tree
-	// Shelf is nil unless they name an archive.
+	// BuilderKeys are those that it had as it started.
+	BuilderKeys BuilderKeys
+	// BuilderKeyProblem says why a file in their folder was left out.
+	BuilderKeyProblem error
+	// Shelf is nil unless the settings name an archive.
 	Shelf archive.Shelf
 	// Self is the relay's own entry in the roster, or in the one before if the roster leaves it out or gives it a key that it does not have yet.
 	Self Member
@@ -42,15 +39,8 @@ func LoadSetup(path string) (s *Setup, err error) {
 	if s.Keys, err = LoadKeys(s.Relay.KeyFile); err != nil {
 		return nil, err
 	}
-	if s.Relay.BuilderKeyFile != "" {
-		if s.BuilderKey, err = LoadBuilderKey(s.Relay.BuilderKeyFile); err != nil {
-			return nil, err
-		}
-	}
-	if s.Relay.BuilderPQKeyFile != "" {
-		if s.PQKey, s.PQTree, err = LoadFinishedPQKey(s.Relay.BuilderPQKeyFile); err != nil {
-			return nil, err
-		}
+	if s.BuilderKeys, s.BuilderKeyProblem, err = s.Relay.LoadAllBuilderKeys(); err != nil {
+		return nil, err
 	}
 	if s.Shelf, err = s.Relay.shelf(); err != nil {
 		return nil, err

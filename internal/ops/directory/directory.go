@@ -145,6 +145,7 @@ const LastSlot = membership.Undecided - 1
 type Held struct {
 	Roster *config.Roster
 	Policy *config.Policy
+	From   auction.Slot
 }
 
 // PolicyIn returns the roster that serves a slot, or the oldest in hand for the slots before that. The directory may be nil.
@@ -153,7 +154,7 @@ func (d *Directory) PolicyIn(slot auction.Slot) (_ Held, inHand bool) {
 		return Held{}, false
 	}
 	t, _ := d.serving(max(slot, d.terms[0].from))
-	return Held{t.Roster, t.policy}, true
+	return Held{t.Roster, t.policy, t.from}, true
 }
 
 // Excludes reports whether a slot is known to belong to a roster without this relay.

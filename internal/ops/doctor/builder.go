@@ -30,7 +30,7 @@ func (e *exam) checkBuilder(ctx context.Context, network *eth.Network) {
 	}
 	if !network.InGloas(network.SlotAt(time.Now())) {
 		e.warn("builder", "the chain has no builders until Gloas, and whoever deposits first for a key owns its stake",
-			"after the fork, run `tollgate builder-deposit` for a key that has not been shared")
+			"after the fork, run `tollgate builder-deposit`")
 		return
 	}
 	builder, err := e.beacon.Builder(ctx, auction.PublicKey(ours.Key))

@@ -52,14 +52,16 @@ func TestTheBuilderFailsUntilItIsActiveAndOurs(t *testing.T) {
 
 	_, _, err := onchain.Deposit(t.Context(), client, key, owner, config.InEther(1e9-1))
 	require.ErrorContains(t, err, "from 1 to")
-	tx, _, err := onchain.Deposit(t.Context(), client, key, owner, config.InEther(3e9))
+	_, _, err = onchain.Deposit(t.Context(), client, key, owner, config.InEther(3e9))
+	require.ErrorContains(t, err, "a first deposit is 1 ETH")
+	tx, _, err := onchain.Deposit(t.Context(), client, key, owner, config.InEther(1e9))
 	require.NoError(t, err)
 	body, err := json.Marshal(tx)
 	require.NoError(t, err)
 	response, err := http.Post(url+"/deposit", "application/json", bytes.NewReader(body))
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
-	for _, want := range []string{"FAIL  builder    builder 3 is pending", "ok    builder    builder 3 is active, with 3 ETH and the withdrawal address " + owner.String()} {
+	for _, want := range []string{"FAIL  builder    builder 3 is pending", "ok    builder    builder 3 is active, with 1 ETH and the withdrawal address " + owner.String()} {
 		require.Eventually(t, func() bool { return strings.Contains(builderFindings(t, client, ours), want) }, 10*time.Second, 50*time.Millisecond, want)
 	}
 

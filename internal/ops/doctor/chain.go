@@ -87,7 +87,7 @@ func (e *exam) examineBeaconNode(ctx context.Context, address string) beaconFind
 		cause, _, _ := strings.Cut(err.Error(), "\n")
 		return beaconFinding{finding: cause, fix: "start the node with its HTTP API on, or correct beacon_nodes"}
 	}
-	if key := e.setup.PQKey; key != nil {
+	for _, key := range e.setup.BuilderKeys.PQ {
 		client.KnowAs(auction.PublicKey(key.Builder), key.Public)
 	}
 	client.TrustClients(e.setup.Relay.TrustedClients)
@@ -127,8 +127,11 @@ func awaitAttributes(ctx context.Context, client *beacon.Client) beacon.NodeStat
 }
 
 func (e *exam) checkFork(network *eth.Network) {
-	const setUpGloas = "after the fork, set the network up as an on-chain builder, as docs/gloas.md says: a deposit made before it can be lost"
-	noBuilder := e.setup.Roster.Policy().CheckBuilderKey(e.setup.BuilderKey)
+	const setUpGloas = "agree on a builder and share its key, as docs/gloas.md says: deposit only after the fork, or the deposit can be lost"
+	_, noBuilder := e.setup.BuilderKeys.Of(e.setup.Roster.Policy())
+	if err := e.setup.BuilderKeyProblem; err != nil {
+		e.warn("builder keys", err.Error(), "mend or remove the file")
+	}
 	if network.UnsupportedEpoch != 0 {
 		name := strings.TrimSpace("the fork " + network.UnsupportedName)
 		e.warn("fork", fmt.Sprintf("this version cannot serve %s at epoch %d", name, network.UnsupportedEpoch), "upgrade Tollgate before then")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
 )
 
@@ -15,11 +16,11 @@ func (e *exam) checkPQKey(ctx context.Context, network *eth.Network) {
 		return
 	}
 	const fix = "follow Izar in docs/gloas.md, and fund the stake before that fork closes deposits"
-	check := onchain.PQCheck{Chain: e.beacon, Key: e.setup.PQKey, Policy: e.setup.Roster.Policy}
+	check := onchain.PQCheck{Chain: e.beacon, Keys: func() config.BuilderKeys { return e.setup.BuilderKeys }, Policy: e.setup.Roster.Policy}
 	fork, _ := network.ForkAt(network.SlotAt(time.Now()))
 	switch s := check.Look(ctx); {
 	case s == nil && fork == eth.Heze:
-		e.warn("pq key", "builder_pq_key_file is not set, and Izar will exit a builder that has no post-quantum key", fix)
+		e.warn("pq key", "this relay holds no post-quantum key, and Izar will exit a builder that has none", fix)
 	case s == nil:
 	case s.Problem != "":
 		e.warn("pq key", s.Problem, fix)

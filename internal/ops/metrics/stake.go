@@ -1,6 +1,8 @@
 package metrics
 
 import (
+	"math"
+
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
 )
@@ -14,6 +16,12 @@ func (out sink) stake(s *onchain.Stake) {
 	ether("stake_owed", "The part of the balance that bids may have promised to proposers.", s.Owed)
 	ether("stake_free", "The part of the balance that can still be bid.", s.Free)
 	ether("wallet_takings", "All that blocks bid from the stake have paid the wallet.", s.Takings)
+	ether("stake_pace", "What a slot has lately cost the stake.", s.Pace)
+	runway := math.Inf(1)
+	if s.Runway != nil {
+		runway = float64(*s.Runway)
+	}
+	out.gauge("stake_runway_slots", "How many more slots the stake can back a bid of max_stake_bid_eth, at that pace.", runway, nil)
 }
 
 func (out sink) leaves(l *onchain.PQLeaves) {

@@ -190,20 +190,22 @@ func (a *Accounts) read(ctx context.Context, of subject) (none stake.Account, er
 	if err != nil || entry.Status == beacon.Unknown {
 		return none, err
 	}
+	a.id.activated(config.PublicKey(of.Builder), entry)
 	epoch := auction.Slot(network.SlotsPerEpoch)
-	builder := stake.Builder{Index: entry.Index, Balance: entry.Balance, Since: auction.Slot(max(entry.Epoch, network.Current().Start(eth.Gloas))) * epoch}
+	builder := stake.Builder{Index: entry.Index, Balance: entry.Balance, Began: auction.Slot(network.Current().Start(eth.Gloas)) * epoch}
+	builder.Since = max(builder.Began, auction.Slot(entry.Epoch)*epoch)
 	book := a.books.Book()
 	a.verdicts.forget(book.Audited)
 	return stake.Audit(book, builder, of.Root, epoch, func(root auction.Hash) (stake.Block, error) {
 		b, err := a.block(ctx, root)
-		switch {
-		case err != nil || b.Value == 0 || b.Slot <= book.Audited:
-		case b.Builder == builder.Index:
-			b.Sale = a.verdicts.on(b.AsSold(), tip.Slot, a.Sales)
-		case a.Sales.HasSold(b.AsSold()): // as the builder of an earlier roster
-			b.Sale = stake.Sold
+		if err != nil || b.Slot <= book.Audited {
+			return b.Block, err
 		}
-		return b.Block, err
+		b.Former = b.Builder != builder.Index && (a.id.wasAgreed(b.Block) || b.Value > 0 && a.Sales.HasSold(b.AsSold()))
+		if b.Value > 0 && (b.Builder == builder.Index || b.Former) {
+			b.Sale = a.verdicts.on(b.AsSold(), tip.Slot, a.Sales)
+		}
+		return b.Block, nil
 	})
 }
 

@@ -32,8 +32,12 @@ func Deposit(ctx context.Context, chain *beacon.Client, key *eth.SecretKey, with
 	if before, err = chain.Builder(ctx, key.Public()); err != nil {
 		return tx, before, fmt.Errorf("cannot tell whether the key is a builder's already: %w", err)
 	}
-	if before.Status == "exited" {
+	if before.Status == beacon.Exited {
 		return tx, before, errors.New("this key's builder has exited, and cannot come back: make a new key")
+	}
+	if before.Status == beacon.Unknown && gwei > stake.Reserve {
+		return tx, before, fmt.Errorf("whoever else has the key could deposit first and own this stake, so a first deposit is %s ETH: "+
+			"send that, and then run this again to add the rest", config.InEther(stake.Reserve))
 	}
 	if err := CheckOwner(before, &withdrawTo); err != nil {
 		return tx, before, fmt.Errorf("%w, and a deposit would go to that owner", err)

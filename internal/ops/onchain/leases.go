@@ -74,18 +74,18 @@ func (l *Leases) firstSlot() (_ auction.Slot, scheduled bool) {
 	return auction.Slot(epoch * l.Network.SlotsPerEpoch), epoch != eth.Never
 }
 
-// nearestSlot is the one whose bids or envelope are signed next.
-func (l *Leases) nearestSlot() auction.Slot {
+// NearestSlot is the one whose bids or envelope are signed next.
+func (l *Leases) NearestSlot() auction.Slot {
 	now := l.Now()
 	return l.Network.SlotAt(now.Add(l.Network.LengthOf(l.Network.SlotAt(now)) / 2))
 }
 
 // AreNeeded reports whether the next envelope takes a leaf. Heze's last is still due once Izar's first slot is on sale.
-func (l *Leases) AreNeeded() bool { return l.Network.InIzar(l.nearestSlot()) }
+func (l *Leases) AreNeeded() bool { return l.Network.InIzar(l.NearestSlot()) }
 
 // Run keeps the leases until ctx ends.
 func (l *Leases) Run(ctx context.Context) {
-	for first, scheduled := l.firstSlot(); !scheduled || l.nearestSlot()+leaseNotice < first; first, scheduled = l.firstSlot() {
+	for first, scheduled := l.firstSlot(); !scheduled || l.NearestSlot()+leaseNotice < first; first, scheduled = l.firstSlot() {
 		if !wait.For(ctx, l.Network.SlotDuration/4) {
 			return
 		}
@@ -126,7 +126,7 @@ func (l *Leases) tick() []leases.Request {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	first, _ := l.firstSlot()
-	if nearest := l.nearestSlot(); l.signs.Load() {
+	if nearest := l.NearestSlot(); l.signs.Load() {
 		for slot := max(first, nearest); slot <= nearest+1; slot++ {
 			l.keeper.StockUp(slot)
 		}

@@ -16,28 +16,28 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/stake"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
 var (
 	errNoIndex  = errors.New("no beacon node has given the builder's index yet, and the roster has no on_chain_builder.index")
-	errUnlisted = errors.New("no beacon node has shown that the builder's key is the one in builder_pq_key_file")
+	errUnlisted = errors.New("no beacon node has shown that the builder's key is the post-quantum one that this relay holds")
 )
 
 // Identity is safe for concurrent use.
 type Identity struct {
 	Network *eth.Network
-	// Key is nil if the relay has none.
-	Key *eth.SecretKey
-	// PQ is nil likewise.
-	PQ *PQSigner
 	// Policy returns a slot's settings, which are only this relay's own unless they are agreed.
 	Policy func(auction.Slot) (_ *config.Policy, agreed bool)
 
 	// entries has what the chain last said of each builder, by key.
 	entries sync.Map
-	// pqListed is set once a state of Izar has had a builder with PQ's key.
-	pqListed atomic.Bool
+	// held and signers have the relay's keys.
+	held    atomic.Pointer[config.BuilderKeys]
+	signers sync.Map
+	// served has the index of the builder that was agreed for each recent slot, by slot.
+	served sync.Map
 }
 
 // watchAhead is how many slots early a relay looks a builder up. No roster takes over at less notice.
@@ -54,7 +54,7 @@ func (id *Identity) onSale() auction.Slot { return id.Network.SlotAt(time.Now())
 func (id *Identity) entry(ours *config.OnChainBuilder) *beacon.Builder {
 	if ours != nil {
 		if entry, known := id.entries.Load(ours.Key); known {
-			return entry.(*beacon.Builder) //nolint:forcetypeassert // only Watch stores
+			return entry.(*beacon.Builder) //nolint:forcetypeassert // nothing else is stored
 		}
 	}
 	return nil
@@ -68,41 +68,10 @@ func (id *Identity) stake(slot auction.Slot) (wallet eth.Address, maxBid eth.Gwe
 	return wallet, 0
 }
 
-// Keys returns the builder with no index, which is enough to sign an envelope.
-func (id *Identity) Keys() eth.OnChainBuilder {
-	if id.PQ == nil {
-		return eth.OnChainBuilder{Key: id.Key}
-	}
-	return eth.OnChainBuilder{Key: id.Key, PQ: id.PQ}
-}
-
-// checkKeys says why the relay cannot sign as the builder in a slot.
-func (id *Identity) checkKeys(slot auction.Slot) error {
-	switch err := id.policy(slot).CheckBuilderKey(id.Key); {
-	case err != nil || !id.Network.InIzar(slot):
-		return err
-	case id.PQ == nil:
-		return eth.ErrNoPQKey
-	case !id.PQ.Life().Has(slot):
-		return fmt.Errorf("the leaves of the builder's post-quantum key ran out at slot %d", id.PQ.Life().End())
-	}
-	return nil
-}
-
-// isUnlisted spares Izar's first epoch, in which nothing is bid, and so leaves time to look.
-func (id *Identity) isUnlisted(slot auction.Slot) bool {
-	return id.Network.InIzar(slot) && id.Network.HasPreferences(slot) && !id.pqListed.Load()
-}
-
-// HasLeaf reports whether the relay has a leaf for the nearest slot's envelope, of a key that the chain would accept.
-func (id *Identity) HasLeaf() bool {
-	return id.PQ.HasLeaf() && !id.isUnlisted(id.PQ.leases.nearestSlot())
-}
-
 // Builder returns the builder to bid as in a slot.
 func (id *Identity) Builder(slot auction.Slot) (eth.OnChainBuilder, error) {
-	policy, builder := id.policy(slot), id.Keys()
-	if err := id.checkKeys(slot); err != nil {
+	policy, builder := id.policy(slot), id.Keys(slot)
+	if err := id.checkKeys(policy, slot); err != nil {
 		return builder, err
 	}
 	if id.isUnlisted(slot) {
@@ -144,13 +113,36 @@ func (id *Identity) Watch(ctx context.Context, lookUp func(context.Context, auct
 			last = ours.Key
 			if entry, err := lookUp(ctx, auction.PublicKey(ours.Key)); err == nil {
 				id.entries.Store(ours.Key, &entry)
-				if id.Network.InIzar(now) && entry.Status != beacon.Unknown {
-					id.pqListed.Store(true)
+				if signer := id.signerOf(ours); signer != nil && id.Network.InIzar(now) && entry.Status != beacon.Unknown {
+					signer.listed.Store(true)
 				}
 			} else {
 				log.Debug("cannot look up the on-chain builder", "error", err)
 			}
 		}
+		id.noteServed(now)
+	}
+}
+
+// noteServed remembers a slot's builder for longer than its roster is in hand.
+func (id *Identity) noteServed(now auction.Slot) {
+	if entry := id.entry(id.policy(now).OnChainBuilder); entry != nil && entry.Status == beacon.Active {
+		id.served.LoadOrStore(now, entry.Index)
+	}
+	id.served.Delete(now - stake.MaxEpochs*auction.Slot(id.Network.SlotsPerEpoch))
+}
+
+// wasAgreed reports whether a block's builder was the network's in its slot, as far as this run has seen.
+func (id *Identity) wasAgreed(b stake.Block) bool {
+	index, known := id.served.Load(b.Slot)
+	return known && index == b.Builder
+}
+
+// activated takes an audit's word, which comes as an auction opens, and so up to a quarter of a slot before Watch's.
+// It holds on every branch, since a builder is active only once its deposit is final.
+func (id *Identity) activated(key config.PublicKey, entry beacon.Builder) {
+	if known, seen := id.entries.Load(key); seen && entry.Status == beacon.Active && known.(*beacon.Builder).Status == beacon.Pending { //nolint:forcetypeassert // as in entry
+		id.entries.CompareAndSwap(key, known, &entry)
 	}
 }
 
@@ -165,6 +157,26 @@ func (id *Identity) WhyNotServe(slot auction.Slot) error {
 	return nil
 }
 
+// WhyNotReady is WhyNotServe for the present. As the builder changes, a relay that can sell only as the new one must take that one's bids.
+func (id *Identity) WhyNotReady(now auction.Slot) error {
+	if id.canSellAsNext(now) {
+		return nil
+	}
+	return id.WhyNotServe(now)
+}
+
+func (id *Identity) canSellAsNext(now auction.Slot) bool {
+	present, next := id.policy(now).OnChainBuilder, id.policy(now+1).OnChainBuilder
+	return next != nil && (present == nil || present.Key != next.Key) && id.Network.InGloas(now) && id.WhyNotServe(now+1) == nil
+}
+
+// IsPending reports whether a slot lacks only the finality of its builder's deposit, which no operator can hasten.
+func (id *Identity) IsPending(slot auction.Slot) bool {
+	policy := id.policy(slot)
+	entry := id.entry(policy.OnChainBuilder)
+	return entry != nil && entry.Status == beacon.Pending && id.checkKeys(policy, slot) == nil && id.checkOwner(slot) == nil
+}
+
 // Status returns Gloas's first slot, if it is scheduled, and what would stop the relay from bidding in it.
 func (id *Identity) Status(now time.Time) (from *auction.Slot, problem string) {
 	epoch := id.Network.Current().Start(eth.Gloas)
@@ -173,16 +185,8 @@ func (id *Identity) Status(now time.Time) (from *auction.Slot, problem string) {
 	}
 	from = new(auction.Slot(epoch * id.Network.SlotsPerEpoch))
 	// A builder that has yet to deposit has no index to set.
-	if _, err := id.Builder(id.Network.SlotAt(now)); err != nil && (id.Network.SlotAt(now) >= *from || !errors.Is(err, errNoIndex)) {
+	if _, err := id.Builder(id.Network.SlotAt(now)); err != nil && !id.canSellAsNext(id.Network.SlotAt(now)) && (id.Network.SlotAt(now) >= *from || !errors.Is(err, errNoIndex)) {
 		problem = err.Error()
 	}
 	return from, problem
-}
-
-// CheckOwnBid makes sure that the relay may, and can, sign the envelope for a Gloas block.
-func (id *Identity) CheckOwnBid(block *eth.SignedBlock) error {
-	if err := id.checkKeys(block.Slot); err != nil {
-		return auction.Refuse(auction.Unavailable, "this relay cannot sign envelopes: %v", err)
-	}
-	return block.VerifyBid(id.Network, id.Keys().KeyIn(block.Fork))
 }

@@ -18,9 +18,15 @@ import (
 )
 
 func identity(fork eth.Fork, index *uint64) *onchain.Identity {
+	return identityWith(fork, index, ethtest.OnChainBuilder().Key)
+}
+
+func identityWith(fork eth.Fork, index *uint64, keys ...*eth.SecretKey) *onchain.Identity {
 	key := ethtest.OnChainBuilder().Key
 	policy := &config.Policy{OnChainBuilder: &config.OnChainBuilder{Key: config.PublicKey(key.Public()), Index: index}}
-	return &onchain.Identity{Network: ethtest.Network(fork, time.Now(), 12*time.Second), Key: key, Policy: func(auction.Slot) (*config.Policy, bool) { return policy, true }}
+	id := &onchain.Identity{Network: ethtest.Network(fork, time.Now(), 12*time.Second), Policy: func(auction.Slot) (*config.Policy, bool) { return policy, true }}
+	id.Hold(config.Holding(keys...))
+	return id
 }
 
 func TestOnlyGloasNeedsTheKeyAndAnIndex(t *testing.T) {
@@ -29,7 +35,7 @@ func TestOnlyGloasNeedsTheKeyAndAnIndex(t *testing.T) {
 
 	id := identity(eth.Gloas, new(uint64(3)))
 	require.NoError(t, id.WhyNotServe(1))
-	id.Key = nil
+	id = identityWith(eth.Gloas, new(uint64(3)))
 	require.ErrorContains(t, id.WhyNotServe(1), "builder_key_file")
 }
 
@@ -48,4 +54,19 @@ func TestTheChainOutranksTheRoster(t *testing.T) {
 		synctest.Wait()
 		require.ErrorContains(t, id.WhyNotServe(1), "exited")
 	})
+}
+
+var testBuilder = config.PublicKey(ethtest.OnChainBuilder().Key.Public())
+
+func TestARelayWithOnlyTheNextBuildersKeyIsReadyForItsFirstAuction(t *testing.T) {
+	spare := eth.GenerateKey()
+	id := identityWith(eth.Gloas, new(uint64(3)), spare)
+	first, _ := id.Policy(0)
+	next := &config.Policy{OnChainBuilder: &config.OnChainBuilder{Key: config.PublicKey(spare.Public()), Index: new(uint64(4))}}
+	id.Policy = func(slot auction.Slot) (*config.Policy, bool) {
+		return map[bool]*config.Policy{true: first, false: next}[slot < 10], true
+	}
+	require.Error(t, id.WhyNotReady(8))
+	require.NoError(t, id.WhyNotReady(9))
+	require.Error(t, id.WhyNotServe(9))
 }

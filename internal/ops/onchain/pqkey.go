@@ -20,7 +20,7 @@ const pqLook, failedPQLook, costlyPQLook = 1, 32, 300
 
 // PQStanding says whether the builder would outlive Izar, which exits one that has no post-quantum key.
 type PQStanding struct {
-	// Held is the key in the relay's builder_pq_key_file, and Registered the one on the chain.
+	// Held is the key that the relay has for the builder, and Registered the one on the chain.
 	Held       *xmss.PublicKey `json:"held,omitempty"`
 	Registered *xmss.PublicKey `json:"registered,omitempty"`
 	// ReadAt is the slot in which the chain was last read, or zero.
@@ -35,9 +35,8 @@ type PQStanding struct {
 
 // PQCheck is safe for concurrent use.
 type PQCheck struct {
-	Chain *beacon.Client
-	// Key is nil if the relay has none.
-	Key    *config.PQKey
+	Chain  *beacon.Client
+	Keys   func() config.BuilderKeys
 	Policy func() *config.Policy
 
 	last atomic.Pointer[PQStanding]
@@ -49,16 +48,17 @@ func (c *PQCheck) Look(ctx context.Context) *PQStanding {
 	now := network.SlotAt(time.Now())
 	fork, unsupported := network.ForkAt(now)
 	izarAhead := network.Current().Start(eth.Izar) != eth.Never
-	if ours == nil || unsupported != nil || c.Key == nil && !izarAhead {
+	if ours == nil || unsupported != nil || len(c.Keys().PQ) == 0 && !izarAhead {
 		return nil
 	}
+	key := c.Keys().PQ[ours.Key].PQKey
 	s := &PQStanding{Due: izarAhead || fork >= eth.Heze}
-	if c.Key != nil {
-		s.Held = &c.Key.Public
+	if key != nil {
+		s.Held = &key.Public
 	}
 	var unread error
 	if fork >= eth.Izar {
-		s.Problem = c.lookInIzar(ctx, s, now, ours)
+		s.Problem = c.lookInIzar(ctx, s, now, ours, key)
 		return s
 	} else if fork >= eth.Heze {
 		var found beacon.PQRegistration
@@ -68,33 +68,35 @@ func (c *PQCheck) Look(ctx context.Context) *PQStanding {
 	}
 	const lost = "Izar will exit the builder unless it has registered a post-quantum key"
 	switch {
-	case c.Key != nil && c.Key.Builder != ours.Key:
-		s.Problem, s.Due = fmt.Sprintf("builder_pq_key_file was made for builder %s, which is not the roster's", auction.PublicKey(c.Key.Builder)), true
+	case key == nil && len(c.Keys().PQ) > 0:
+		s.Problem, s.Due = "each post-quantum key that the relay holds was made for a builder which is not the roster's", true
 	case fork < eth.Heze:
 		s.Problem = lost + ", and the chain lists those only from Heze on"
 	case unread != nil:
 		s.Problem = fmt.Sprintf("%s, and no beacon node can tell if it has: %v", lost, unread)
 	case s.Registered == nil:
 		s.Problem = fmt.Sprintf("%s, and at slot %d it had none", lost, now)
-	case c.Key == nil:
-		s.Problem = fmt.Sprintf("the builder has registered the post-quantum key %s, but builder_pq_key_file is not set", s.Registered)
-	case *s.Registered != c.Key.Public:
-		s.Problem = fmt.Sprintf("at slot %d the builder's post-quantum key was %s, but builder_pq_key_file holds %s", now, s.Registered, c.Key.Public)
+	case key == nil:
+		s.Problem = fmt.Sprintf("the builder has registered the post-quantum key %s, but this relay does not hold it", s.Registered)
+	case *s.Registered != key.Public:
+		s.Problem = fmt.Sprintf("at slot %d the builder's post-quantum key was %s, but this relay holds %s", now, s.Registered, key.Public)
 	}
 	return s
 }
 
 // lookInIzar goes by the list of builders, which has the key itself by then. It returns the problem.
-func (c *PQCheck) lookInIzar(ctx context.Context, s *PQStanding, now auction.Slot, ours *config.OnChainBuilder) string {
+func (c *PQCheck) lookInIzar(ctx context.Context, s *PQStanding, now auction.Slot, ours *config.OnChainBuilder, key *config.PQKey) string {
 	s.ReadAt = now // so that the next look is soon: this one is cheap
 	switch entry, err := c.Chain.Builder(ctx, auction.PublicKey(ours.Key)); {
-	case err != nil && c.Key != nil && c.Key.Builder == ours.Key:
+	case err != nil && key != nil:
 		s.Due = false // as until Izar's first block
 		return fmt.Sprintf("no beacon node can tell if the chain has the builder's post-quantum key: %v", err)
 	case err != nil:
 		return err.Error()
+	case key == nil:
+		return eth.ErrNoPQKey.Error()
 	case entry.Status == beacon.Unknown:
-		return fmt.Sprintf("the chain has no builder with the key %s of builder_pq_key_file: the builder registered another, or none and was exited", c.Key.Public)
+		return fmt.Sprintf("the chain has no builder with the key %s that this relay holds: the builder registered another, or none and was exited", key.Public)
 	}
 	s.Registered = s.Held
 	return ""
@@ -104,6 +106,7 @@ func (c *PQCheck) lookInIzar(ctx context.Context, s *PQStanding, now auction.Slo
 func (c *PQCheck) Watch(ctx context.Context) {
 	network := c.Chain.Network()
 	for {
+		about := c.subject()
 		s, pause := c.Look(ctx), auction.Slot(pqLook)
 		c.last.Store(s)
 		now := network.SlotAt(time.Now())
@@ -114,10 +117,24 @@ func (c *PQCheck) Watch(ctx context.Context) {
 			pause = failedPQLook
 		}
 		// In the middle of a slot the node has no block to import or publish.
-		if !wait.Until(ctx, network.Midway(now+pause)) {
-			return
+		for slot := now + 1; ; slot++ {
+			if !wait.Until(ctx, network.Midway(slot)) {
+				return
+			} else if slot >= now+pause || c.subject() != about {
+				break
+			}
 		}
 	}
+}
+
+// subject changes with the builder, or with the key that the relay holds for it.
+func (c *PQCheck) subject() (builderAndKey string) {
+	if ours := c.Policy().OnChainBuilder; ours != nil {
+		if builderAndKey = fmt.Sprint(ours.Key); c.Keys().PQ[ours.Key].PQKey != nil {
+			builderAndKey += c.Keys().PQ[ours.Key].Public.String()
+		}
+	}
+	return builderAndKey
 }
 
 // Standing returns the last look's result.
@@ -143,7 +160,7 @@ func RegisterPQKey(ctx context.Context, chain *beacon.Client, key *config.PQKey,
 		return tx, fmt.Errorf("cannot look the builder up: %w", err)
 	case entry.Status == beacon.Unknown:
 		return tx, fmt.Errorf("the chain has no builder %s yet, and would drop its key: run `tollgate builder-deposit` first", builder)
-	case entry.Status == "exited":
+	case entry.Status == beacon.Exited:
 		return tx, errors.New("the builder has exited, so the chain would drop its key")
 	default:
 		return eth.PQRegistration(key.ChainID, eth.Address(contract), eth.Address(entry.WithdrawalAddress), builder, tree)

@@ -1,13 +1,11 @@
 package onchain
 
 import (
-	"context"
 	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/xmss"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -24,9 +22,11 @@ type PQSigner struct {
 	key     func() (*xmss.Key, error)
 	leases  *Leases
 	reserve leases.Reserve
-	// reserved is the last slot for which that has a leaf, and tried the last for which Run has given it one.
+	// reserved is the last slot for which that has a leaf, and tried the last for which Prepare has given it one.
 	reserved, spent atomic.Uint64
 	tried           auction.Slot
+	// listed is set once a state of Izar has had a builder with this key.
+	listed atomic.Bool
 
 	mu     sync.Mutex
 	signed map[eth.Signing]func() (xmss.Signature, error)
@@ -117,14 +117,12 @@ func (s *PQSigner) fillReserve(slot auction.Slot) {
 	}
 }
 
-// Run reserves each slot's leaf and builds its part of the tree before they are needed, and after the last slot's envelope has had its time.
-func (s *PQSigner) Run(ctx context.Context) {
-	for ok := true; ok; ok = wait.For(ctx, s.leases.Network.SlotDuration/24) {
-		if life, slot := s.Life(), s.leases.nearestSlot(); life.Has(slot) {
-			s.fillReserve(slot)
-			if key, err := s.key(); err == nil {
-				_ = key.Prepare(life.Index(slot, 0)) // Sign would report the same
-			}
+// Prepare reserves a slot's leaf and builds its part of the tree. It is called for the nearest slot, so that the last one's envelope has had its time.
+func (s *PQSigner) Prepare(slot auction.Slot) {
+	if life := s.Life(); life.Has(slot) {
+		s.fillReserve(slot)
+		if key, err := s.key(); err == nil {
+			_ = key.Prepare(life.Index(slot, 0)) // Sign would report the same
 		}
 	}
 }
@@ -148,7 +146,7 @@ func (s *PQSigner) Leaves() *PQLeaves {
 		return nil
 	}
 	l, life := s.leases, s.Life()
-	slot := l.nearestSlot()
+	slot := l.NearestSlot()
 	term, lacking := l.TermOf(slot), auction.Slot(l.lacking.Load())
 	return &PQLeaves{
 		Size: life.Leaves, Left: life.Left(slot), EndSlot: life.End(), Ends: l.Network.SlotStart(life.End()), Spent: s.spent.Load(),
@@ -161,6 +159,6 @@ func (s *PQSigner) HasLeaf() bool {
 	if s == nil {
 		return false
 	}
-	slot := s.leases.nearestSlot()
+	slot := s.leases.NearestSlot()
 	return s.Life().Has(slot) && (s.leases.ready.Load() || s.reserved.Load() == uint64(slot))
 }

@@ -106,7 +106,10 @@ func (c *coop) start(i int) {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	c.signers[i], c.stops[i] = onchain.NewPQSigner(smallKey(), l, &c.memories[i]), func() { cancel(); c.handlers.Delete(self) }
 	go l.Run(ctx)
-	go c.signers[i].Run(ctx)
+	id := identity(eth.Izar, nil)
+	id.Network = c.network
+	id.SignWith(testBuilder, c.signers[i])
+	go id.PrepareLeaves(ctx, l)
 }
 
 func (c *coop) until(slot auction.Slot) { time.Sleep(time.Until(c.network.SlotStart(slot))) }
@@ -183,8 +186,8 @@ func TestOnlyOneEnvelopeIsSignedForASlotThatEveryVoterHasForgotten(t *testing.T)
 func TestIzarNeedsAKeyThatTheChainHasAndThatHasLeaves(t *testing.T) {
 	withCoop(t, func(c *coop) {
 		id := identity(eth.Izar, new(uint64(3)))
-		require.ErrorContains(t, id.WhyNotServe(15), "builder_pq_key_file is not set")
-		id.PQ = c.signers[0]
+		require.ErrorContains(t, id.WhyNotServe(15), "does not hold it")
+		id.SignWith(testBuilder, c.signers[0])
 		require.ErrorContains(t, id.WhyNotServe(15), "no beacon node has shown")
 		go id.Watch(c.t.Context(), func(context.Context, auction.PublicKey) (beacon.Builder, error) {
 			return beacon.Builder{Status: beacon.Active}, nil
@@ -192,7 +195,7 @@ func TestIzarNeedsAKeyThatTheChainHasAndThatHasLeaves(t *testing.T) {
 		synctest.Wait()
 		require.NoError(t, id.WhyNotServe(15))
 		require.ErrorContains(t, id.WhyNotServe(16), "ran out")
-		_, err := id.PQ.Sign(eth.Signing{Slot: 16})
+		_, err := c.signers[0].Sign(eth.Signing{Slot: 16})
 		require.ErrorContains(t, err, "no leaves for slot 16")
 	})
 }
@@ -201,14 +204,14 @@ func TestALeafOfAKeyThatTheChainLacksBacksNoBid(t *testing.T) {
 	withCoop(t, func(c *coop) {
 		for status, backs := range map[string]bool{beacon.Unknown: false, beacon.Active: true} {
 			id := identity(eth.Izar, new(uint64(3)))
-			id.PQ = c.signers[0]
+			id.SignWith(testBuilder, c.signers[0])
 			go id.Watch(c.t.Context(), func(context.Context, auction.PublicKey) (beacon.Builder, error) {
 				return beacon.Builder{Status: status}, nil
 			}, slog.New(slog.DiscardHandler))
 			c.until(3)
 			synctest.Wait()
-			require.True(t, id.PQ.HasLeaf())
-			require.Equal(t, backs, id.HasLeaf(), status)
+			require.True(t, c.signers[0].HasLeaf())
+			require.Equal(t, backs, id.HasLeaf(3), status)
 		}
 	})
 }

@@ -20,6 +20,9 @@ const auditPatience = time.Second
 // bookAge is how old a quorum's word may be that the stake has not stopped, as it may on a branch that this relay never sees.
 const bookAge = time.Second
 
+// bookPatience lets a bid wait out a change of roster, during which no quorum can give that word.
+const bookPatience = 2 * time.Second
+
 // What status and doctor say of a network, or a relay, that bids no stake.
 const (
 	NoStake     = "the network bids no stake, so in Gloas proposers on default settings will take none of its bids"
@@ -126,7 +129,7 @@ func (t *Treasury) Admit(trace *eth.SignedTrace, attributes *eth.Attributes, reg
 }
 
 func (t *Treasury) confirmBook(maxAge time.Duration) error {
-	ctx, cancel := context.WithTimeout(context.Background(), auditPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), bookPatience)
 	defer cancel()
 	return t.books.ConfirmBook(ctx, maxAge)
 }
@@ -211,6 +214,9 @@ type Stake struct {
 	Owed    eth.Gwei `json:"owed_gwei"`
 	Free    eth.Gwei `json:"free_gwei"`
 	Takings eth.Gwei `json:"takings_gwei"`
+	// Pace is what a slot has lately cost. Runway is how many more can have a bid of MaxBid, and is nil while none costs anything.
+	Pace   eth.Gwei      `json:"pace_gwei"`
+	Runway *auction.Slot `json:"runway_slots,omitempty"`
 	// Missed is the latest slot whose payload was missed. Resumed is set once an operator has accepted that.
 	Missed  auction.Slot `json:"missed_slot,omitzero"`
 	Resumed bool         `json:"resumed,omitzero"`
@@ -232,6 +238,9 @@ func (t *Treasury) statusIn(slot auction.Slot) (s Stake) {
 	book := t.books.Book().Merge(account.Book)
 	_, s.MaxBid = t.id.stake(slot)
 	s.Balance, s.Owed, s.Free, s.Takings = account.Balance, account.Owed, account.Free(), account.Takings
+	if slots, ends := account.Runway(s.MaxBid); ends && s.Read && s.MaxBid > 0 {
+		s.Pace, s.Runway = account.Pace, &slots
+	}
 	s.Missed, s.Resumed, s.Stray = book.Missed, book.Missed > 0 && !book.Stopped(), account.Stray
 	if stopped := account.WhyStopped(book); stopped != nil {
 		s.Stopped = stopped.Detail

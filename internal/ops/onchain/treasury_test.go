@@ -139,7 +139,10 @@ func TestTakingsLeaveOutABlockThatTheRelaysDidNotSell(t *testing.T) {
 
 func TestAKeyFileDecidesNothingForOtherRelays(t *testing.T) {
 	r := startRelays(t, missedOnce, nil, nil)[0]
-	r.id.Key = eth.GenerateKey()
+	other := identityWith(eth.Gloas, nil, eth.GenerateKey())
+	other.Network, other.Policy = r.id.Network, r.id.Policy
+	r.Accounts, r.id = onchain.NewAccounts(other, missedOnce, r.books, 0, r.peers.Ports[0], slog.New(slog.DiscardHandler)), other
+	r.Sales = &sales{}
 	require.NoError(t, r.admit(r.on(1), 70), "the audit is of the agreed builder")
 	require.ErrorContains(t, r.id.WhyNotServe(2), "not the roster's")
 }

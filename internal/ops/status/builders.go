@@ -29,7 +29,7 @@ type BuilderCommand struct {
 const maxText = 200
 
 // Run carries out the command at a relay, and returns the builder's standing once a quorum has stored it.
-func (c BuilderCommand) Run(ctx context.Context, list *builders.List, relay string) (row BuilderRow, err error) {
+func (c BuilderCommand) Run(ctx context.Context, list *builders.List, relay string, sign func(ctx context.Context, command, detail string) error) (row BuilderRow, err error) {
 	// The tag keeps this decision apart from an equal one that was withdrawn unknown to this relay.
 	note := fmt.Sprintf("%s (at %s, %s, %.6s)", cmp.Or(c.Reason, "no reason given"), relay, time.Now().UTC().Format(time.DateOnly), rand.Text())
 	d := trust.Decision{Builder: auction.PublicKey(c.Builder.Key), Note: note}
@@ -50,9 +50,29 @@ func (c BuilderCommand) Run(ctx context.Context, list *builders.List, relay stri
 	if d.Kind == "" || d.Builder == (auction.PublicKey{}) || len(c.Builder.Name) > maxText || len(c.Reason) > maxText {
 		return row, fmt.Errorf("a command needs a known action and the builder's key, and takes a name and a reason of up to %d bytes", maxText)
 	}
+	if err := sign(ctx, "builders "+c.Action, c.describe()); err != nil {
+		return row, err
+	}
 	err = list.Decide(ctx, choose)
 	list.Read(func(book *trust.Book) { row = rowOf(book, d.Builder) })
 	return row, err
+}
+
+func (c BuilderCommand) describe() string {
+	b := c.Builder
+	parts := []string{auction.PublicKey(b.Key).String()}
+	if terms := b.Terms(); c.Action == "add" {
+		parts = append(parts, fmt.Sprintf("as %q, with %s ETH of collateral, up to %s ETH unsimulated", b.Name, config.Ether(terms.Collateral), config.Ether(terms.MaxBid)))
+	}
+	if b.FirmBids {
+		parts = append(parts, "firm bids")
+	} else if b.FirmBefore.Duration > 0 {
+		parts = append(parts, fmt.Sprintf("firm from %v before the slot", b.FirmBefore))
+	}
+	if c.Reason != "" {
+		parts = append(parts, c.Reason)
+	}
+	return strings.Join(parts, "; ")
 }
 
 // BuilderReport is the body of GET /builders.

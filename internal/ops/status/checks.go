@@ -65,7 +65,9 @@ var checks = []struct {
 	{"certificate_expiring", facts.certificateExpiring, "Renew the certificate. The relay picks up the new files by itself."},
 	{"fork_unsupported", facts.forkUnsupported, "Upgrade Tollgate to a version that supports this fork."},
 	{"transaction_unsupported", facts.transactionUnsupported, "If the chain has that type, upgrade Tollgate. If not, tell the builder."},
-	{"gloas_not_set_up", facts.gloasNotSetUp, "After the fork, follow the set-up in docs/gloas.md. A deposit made before it can be lost."},
+	{"builder_pending", facts.builderPending, "Wait. Sales begin by themselves once the deposit is final, which takes about two epochs."},
+	{"gloas_not_set_up", facts.gloasNotSetUp, "Follow the set-up in docs/gloas.md. A deposit made before the fork can be lost."},
+	{"builder_key_unread", facts.builderKeyUnread, "Mend or remove the file, and reload the relay if only its owner changed."},
 	{"simulator_unready", facts.simulatorUnready, "Upgrade the execution node before the fork, and turn on its eth and flashbots namespaces."},
 	{"builder_key_ending", facts.builderKeyEnding, "See Izar in docs/gloas.md."},
 	{"leaves_ending", facts.leavesEnding, "Set up a new builder with a new post-quantum key. See Izar in docs/gloas.md."},
@@ -102,7 +104,8 @@ var checks = []struct {
 	{"clock_out", facts.clockOut, "Mend NTP on that relay's machine. The relay needs no restart."},
 	{peerTrouble, facts.peerTrouble, "Run `tollgate status --all` to see what each relay says of itself."},
 	{"payload_missed", facts.payloadMissed, "Find the cause with `tollgate slot`, and then run `tollgate resume-stake`."},
-	{"stake_strayed", facts.stakeStrayed, "Check that the block paid the wallet. If not, somebody else is using the builder's key: see docs/gloas.md."},
+	{"stake_strayed", facts.stakeStrayed, "Check that the block paid the wallet. If not, somebody else is using the builder's key: see docs/money.md."},
+	{"stake_running_out", facts.stakeRunningOut, "Run `tollgate refill-stake`, or read the log of the one that runs unattended."},
 	{"stake_unusable", facts.stakeUnusable, "Look it up in the runbook."},
 	{"no_stake", facts.noStake, "Have the members approve a `wallet` and `max_stake_bid_eth`: see docs/gloas.md."},
 	{"builder_suspended", facts.builderSuspended, "Run `tollgate builders` to see which, and reinstate it once it has made good the slot."},
@@ -133,8 +136,14 @@ func (f facts) certificateExpiring(found report) {
 	}
 }
 
+func (f facts) builderPending(found report) {
+	if f.BuilderPending {
+		found("", Jobs, "the chain has the builder's deposit, which is not final yet")
+	}
+}
+
 func (f facts) gloasNotSetUp(found report) {
-	if f.GloasProblem != "" {
+	if f.GloasProblem != "" && !f.BuilderPending {
 		found("", when(f.CurrentSlot >= *f.GloasFrom, Jobs...), "it cannot bid in Gloas, which begins at slot %d: %s", *f.GloasFrom, f.GloasProblem)
 	}
 	for _, node := range f.BeaconNodes {

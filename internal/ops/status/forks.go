@@ -50,3 +50,9 @@ func (f facts) beaconNodeOutdated(found report) {
 		found(gap.Node+" "+gap.Rule, nil, "%v", gap)
 	}
 }
+
+func (f facts) builderKeyUnread(found report) {
+	if f.BuilderKeyProblem != "" {
+		found("", nil, "a file in builder_keys was not loaded: %s", f.BuilderKeyProblem)
+	}
+}

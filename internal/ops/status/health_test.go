@@ -127,9 +127,14 @@ func TestEachFaultHasItsProblemsAndNoOthers(t *testing.T) {
 		"Gloas with no stake": {func(s *Status) { s.Stake = &onchain.Stake{} }, nil, []string{"no_stake"}, nil},
 		"a missed payload":    {func(s *Status) { s.Stake = &onchain.Stake{MaxBid: 5, Missed: 4, Stopped: "missed"} }, nil, []string{"payload_missed"}, nil},
 		"a low stake":         {func(s *Status) { s.Stake = &onchain.Stake{MaxBid: 5, Read: true, Free: 4} }, nil, []string{"stake_unusable"}, nil},
-		"a resumed stake":     {fault: func(s *Status) { s.Stake = &onchain.Stake{MaxBid: 5, Read: true, Free: 5, Missed: 4, Resumed: true} }},
-		"a suspension":        {func(s *Status) { s.Builders.Suspended = 1 }, nil, []string{"builder_suspended"}, nil},
-		"a bad roster file":   {func(s *Status) { s.Builders.ReloadProblem = "bad" }, nil, []string{"roster_not_reloaded"}, nil},
+		"a short runway": {func(s *Status) {
+			s.Stake = &onchain.Stake{MaxBid: 5, Read: true, Free: 304, Pace: 1, Runway: new(auction.Slot(299))}
+		}, nil, []string{"stake_running_out"}, nil},
+		"a pending builder": {func(s *Status) { s.GloasProblem, s.BuilderPending = "pending", true }, nil, []string{"builder_pending"}, Jobs},
+		"an unread key":     {func(s *Status) { s.BuilderKeyProblem = "open" }, nil, []string{"builder_key_unread"}, nil},
+		"a resumed stake":   {fault: func(s *Status) { s.Stake = &onchain.Stake{MaxBid: 5, Read: true, Free: 5, Missed: 4, Resumed: true} }},
+		"a suspension":      {func(s *Status) { s.Builders.Suspended = 1 }, nil, []string{"builder_suspended"}, nil},
+		"a bad roster file": {func(s *Status) { s.Builders.ReloadProblem = "bad" }, nil, []string{"roster_not_reloaded"}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := healthy()

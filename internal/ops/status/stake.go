@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 
+	"github.com/tollgate-relay/tollgate/internal/core/stake"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
 )
@@ -26,6 +27,12 @@ func (f facts) stakeUnusable(found report) {
 	}
 }
 
+func (f facts) stakeRunningOut(found report) {
+	if s := f.Stake; s != nil && s.Runway != nil && s.Pace > 0 && *s.Runway < stake.Notice {
+		found("", nil, "at %s ETH a slot, the free stake falls below max_stake_bid_eth in %d slots", config.InEther(s.Pace), *s.Runway)
+	}
+}
+
 func (f facts) stakeStrayed(found report) {
 	if s := f.Stake; s != nil && s.Stray > 0 {
 		found("", nil, "the block of slot %d took stake, but no relay has a record of selling it, so the takings leave it out", s.Stray)
@@ -43,6 +50,10 @@ func DescribeStake(s onchain.Stake) string {
 	if !s.Read {
 		return "none found on the chain yet"
 	}
-	return fmt.Sprintf("%s ETH, of which %s is owed and %s is free. Blocks have paid the wallet %s ETH",
+	line := fmt.Sprintf("%s ETH, of which %s is owed and %s is free. Blocks have paid the wallet %s ETH",
 		config.InEther(s.Balance), config.InEther(s.Owed), config.InEther(s.Free), config.InEther(s.Takings))
+	if s.Runway != nil && s.Pace > 0 {
+		line += fmt.Sprintf(". At %s ETH a slot it lasts %d slots", config.InEther(s.Pace), *s.Runway)
+	}
+	return line
 }

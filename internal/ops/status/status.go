@@ -55,6 +55,10 @@ type Status struct {
 	// GloasFrom is the first slot of Gloas, if that is scheduled, and GloasProblem why the relay could not bid in it.
 	GloasFrom    *auction.Slot `json:"gloas_from,omitempty"`
 	GloasProblem string        `json:"gloas_problem,omitempty"`
+	// BuilderPending is set if all that it lacks is the finality of the builder's deposit.
+	BuilderPending bool `json:"builder_pending,omitempty"`
+	// BuilderKeyProblem says why a file in builder_keys was not loaded.
+	BuilderKeyProblem string `json:"builder_key_problem,omitempty"`
 	// Stake is nil until Gloas is scheduled.
 	Stake *onchain.Stake `json:"stake,omitempty"`
 	// Agreed has the settings that decide money.

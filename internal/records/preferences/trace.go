@@ -55,21 +55,26 @@ func abridged[T fmt.Stringer](all []T) string {
 
 // Leave stores a trace on a quorum. It comes before its change, since one that fails may still take effect.
 func (t *Table) Leave(ctx context.Context, left Trace) error {
-	if left.At.IsZero() {
-		return errNoClock
-	}
-	value, err := json.Marshal(left)
+	record, err := left.record()
 	if err != nil {
 		return err
 	}
-	return t.put(ctx, newDated(datedKey(trace, sha512.Sum384(value)), millis(left.At), value))
+	return t.put(ctx, record)
+}
+
+func (left Trace) record() ([]byte, error) {
+	if left.At.IsZero() {
+		return nil, errNoClock
+	}
+	value, err := json.Marshal(left)
+	return newDated(datedKey(trace, sha512.Sum384(value)), millis(left.At), value), err
 }
 
 // logTrace logs no warning, as a run of those is thinned out.
 func (t *Table) logTrace(_ *pebble.Batch, before, after []byte) error {
 	var left Trace
 	if before == nil && kindOf(after) == trace && json.Unmarshal(valueOf(after), &left) == nil {
-		t.logger.Info("a member gave a command about proposers' terms", "member", left.Member, "at", left.At, "command", left.Command, "detail", left.Detail)
+		t.logger.Info("a member gave a command", "member", left.Member, "at", left.At, "command", left.Command, "detail", left.Detail)
 	}
 	return nil
 }

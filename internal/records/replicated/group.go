@@ -28,6 +28,8 @@ type Group struct {
 	relay   standing.Relay
 	tables  []*Table
 	absence absence
+	// changingUntil is when the last change of roster should be over.
+	changingUntil time.Duration
 }
 
 // lock must be held for any use of the standing. It returns the time that the standing goes by.
@@ -63,10 +65,13 @@ func (g *Group) facts() standing.Facts {
 }
 
 func (g *Group) learn(edit func(*standing.Facts)) {
-	g.lock()
+	now := g.lock()
 	defer g.mu.Unlock()
-	facts := g.relay.Facts()
-	edit(&facts)
+	before := g.relay.Facts()
+	facts := before
+	if edit(&facts); facts.Successor > before.Successor || before.View.Roster != nil && !before.View.Proposed && facts.View.Serial != before.View.Serial {
+		g.changingUntil = now + changeTime
+	}
 	g.relay.Learn(facts)
 	for _, t := range g.tables {
 		t.wakeIfChanged()

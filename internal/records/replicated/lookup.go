@@ -30,16 +30,16 @@ const (
 //
 // All relays may want the same keys at once, so a follower has a voter do it if it can.
 func (t *Table) Lookup(ctx context.Context, keys [][]byte) (map[string][]byte, error) {
-	view, err := t.InForce()
-	if err != nil || len(keys) == 0 {
+	if _, err := t.InForce(); err != nil || len(keys) == 0 {
 		return nil, err
 	}
-	var records [][]byte
-	if self, listed := view.Roster.Member(t.config.Self); listed && !self.Voter && len(keys) <= fewKeys && t.isKeptUp() {
-		records, err = t.lookUpAsFollower(ctx, view, self.Region, keys)
-	} else {
-		records, err = t.callMostRegions(ctx, methodGather, keys)
-	}
+	records, err := t.acrossChange(ctx, func(ctx context.Context) ([][]byte, error) {
+		view := t.View()
+		if self, listed := view.Roster.Member(t.config.Self); listed && !self.Voter && len(keys) <= fewKeys && t.isKeptUp() {
+			return t.lookUpAsFollower(ctx, view, self.Region, keys)
+		}
+		return t.callMostRegions(ctx, methodGather, keys)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +145,7 @@ func (t *Table) readAmong(ctx context.Context, reads *batcher, keys [][]byte) ([
 func (t *Table) readRegion(keys [][]byte) ([][]byte, error) {
 	ctx, cancel := context.WithCancel(t.life)
 	defer cancel()
-	records, err := t.callMostVoters(ctx, methodLookup, keys)
+	records, err := t.acrossChange(ctx, func(ctx context.Context) ([][]byte, error) { return t.callMostVoters(ctx, methodLookup, keys) })
 	slices.SortFunc(records, bytes.Compare)
 	return slices.CompactFunc(records, bytes.Equal), err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/records/quorum"
 	"github.com/tollgate-relay/tollgate/internal/records/standing"
 )
 
@@ -91,6 +92,26 @@ func (t *Table) isNearby(voter roster.RelayID) bool {
 // Pull fetches the buckets in which a peer's records differ from this relay's.
 func (t *Table) Pull(ctx context.Context, peer roster.RelayID) error {
 	_, err := t.pull(ctx, peer)
+	return err
+}
+
+// CatchUp gives this copy every write that was confirmed before the call.
+func (t *Table) CatchUp(ctx context.Context) error {
+	view, err := t.InForce()
+	if err != nil {
+		return err
+	} else if !t.IsSettled() {
+		return errPartial
+	}
+	_, err = quorum.Call(ctx, view.Roster.AllVoters(), view.Roster.IsQuorum, 0, func(voter roster.RelayID) (theirs condition, err error) {
+		if voter == t.config.Self {
+			return theirs, t.Under(view.Serial, t.Counts)
+		}
+		if theirs, err = t.pull(ctx, voter); err == nil && (!theirs.Whole || theirs.Newest != view.Serial) {
+			err = errPartial
+		}
+		return theirs, err
+	})
 	return err
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // ReadDeposit makes the checks of the builders' deposit contract, and then those of the beacon chain.
-func ReadDeposit(network *eth.Network, tx eth.Transaction) (*gloas.BuilderDepositRequest, error) {
+func ReadDeposit(network *eth.Network, tx eth.Transaction, isBuilder ...func(auction.PublicKey) bool) (*gloas.BuilderDepositRequest, error) {
 	const size, amountAt = 184, 80
 	request, data := new(gloas.BuilderDepositRequest), slices.Clone(tx.Data)
 	if tx.To != params.BuilderDepositAddress || len(data) != size || tx.Value == nil {
@@ -28,7 +28,9 @@ func ReadDeposit(network *eth.Network, tx eth.Transaction) (*gloas.BuilderDeposi
 	forkData := must((&phase0.ForkData{CurrentVersion: phase0.Version(network.GenesisVersion)}).HashTreeRoot())
 	domain := eth.Domain(slices.Concat([]byte{0x0e, 0, 0, 0}, forkData[:28]))
 	root := must((&phase0.DepositMessage{PublicKey: request.Pubkey, WithdrawalCredentials: request.WithdrawalCredentials, Amount: request.Amount}).HashTreeRoot())
-	if request.WithdrawalCredentials[0] != 0xb0 || !eth.Verify(auction.PublicKey(request.Pubkey), root, domain, eth.Signature(request.Signature)) {
+	// Only a first deposit's signature is checked.
+	topsUp := slices.ContainsFunc(isBuilder, func(is func(auction.PublicKey) bool) bool { return is(auction.PublicKey(request.Pubkey)) })
+	if request.WithdrawalCredentials[0] != 0xb0 || !topsUp && !eth.Verify(auction.PublicKey(request.Pubkey), root, domain, eth.Signature(request.Signature)) {
 		return nil, errors.New("the deposit would be lost: its credentials or its signature are wrong")
 	}
 	return request, nil

@@ -120,11 +120,23 @@ func (b PayloadBid) Value() (wei auction.Value) {
 
 // Check makes the checks of process_execution_payload_bid, but for the builder's balance, and the proposer's own.
 func (b PayloadBid) Check(network *eth.Network, a *eth.Attributes, builder auction.PublicKey) error {
+	return b.CheckAmong(network, a, OnlyBuilder(builder))
+}
+
+// BuilderKeys has a chain's builders, by index.
+type BuilderKeys map[uint64]auction.PublicKey
+
+// OnlyBuilder is a chain whose one builder has OnChainBuilder's index.
+func OnlyBuilder(key auction.PublicKey) BuilderKeys { return BuilderKeys{builderIndex: key} }
+
+// CheckAmong is Check on a chain with any builders.
+func (b PayloadBid) CheckAmong(network *eth.Network, a *eth.Attributes, builders BuilderKeys) error {
 	root, err := b.Message.HashTreeRoot()
+	builder, listed := builders[uint64(b.Message.BuilderIndex)]
 	switch bid := b.Message; {
 	case err != nil:
 		return err
-	case uint64(bid.BuilderIndex) != builderIndex:
+	case !listed:
 		return fmt.Errorf("there is no builder %d", bid.BuilderIndex)
 	case network.InIzar(a.Slot) != (b.PQSignature != nil) || !verify(builder, root, network.BeaconBuilderDomain(a.Slot), b.Signature, b.PQSignature):
 		return errors.New("bid has an invalid signature")
@@ -220,6 +232,11 @@ func (b BeaconBlock) JSON() []byte {
 
 // Check verifies the proposer's signature and the bid.
 func (b BeaconBlock) Check(network *eth.Network, a *eth.Attributes, builder auction.PublicKey) error {
+	return b.CheckAmong(network, a, OnlyBuilder(builder))
+}
+
+// CheckAmong is Check on a chain with any builders.
+func (b BeaconBlock) CheckAmong(network *eth.Network, a *eth.Attributes, builders BuilderKeys) error {
 	var pq *izar.Signature
 	if b.Izar != nil {
 		pq = &b.Izar.Signature
@@ -227,5 +244,5 @@ func (b BeaconBlock) Check(network *eth.Network, a *eth.Attributes, builder auct
 	if uint64(b.Message.ProposerIndex) != a.ProposerIndex || !verify(a.Proposer, b.Root(), network.ProposerDomain(a.Slot), b.Signature, pq) {
 		return errors.New("block is not signed by the slot's proposer")
 	}
-	return b.Bid().Check(network, a, builder)
+	return b.Bid().CheckAmong(network, a, builders)
 }
