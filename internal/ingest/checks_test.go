@@ -11,6 +11,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/web"
 	"github.com/tollgate-relay/tollgate/internal/web/webtest"
@@ -49,4 +50,69 @@ func TestReplacementsAreCheckedWithinAShareOfTheCores(t *testing.T) {
 			require.ElementsMatch(t, []uint64{1, bids}, []uint64{<-checked, <-checked})
 		})
 	}
+}
+
+// crowd has builders send a replaceable bid each while the queue of checks is in debt for a time. It returns their answers, and when each sequence was passed on.
+func crowd(t *testing.T, debt time.Duration, bids ...builder.Bid) (answers []auction.Code, checkedAt map[uint64]time.Time) {
+	t.Helper()
+	var mu sync.Mutex
+	answers, checkedAt = make([]auction.Code, len(bids)), map[uint64]time.Time{}
+	backend := &fakeBackend{bid: func(_ context.Context, offer ingest.Offer) error {
+		mu.Lock()
+		defer mu.Unlock()
+		checkedAt[offer.Sequence] = time.Now()
+		return outbid
+	}}
+	var checks *web.Queue
+	relay := serveWith(t, backend, ingest.Limits{}, func(t testing.TB, mux *web.Mux) *webtest.Server {
+		t.Helper()
+		checks = mux.Replacements
+		return webtest.Serve(t, mux)
+	})
+	var clients []*meteredClient
+	for i := range bids {
+		clients = append(clients, relay.dial(t, i))
+	}
+	checks.Cores = 0.001 // so each turn takes 100 ms
+	checks.Charge(web.Client{}, debt/1000)
+	var answered sync.WaitGroup
+	for i, bid := range bids {
+		bid.Sequence = uint64(i + 1)
+		answered.Add(1)
+		require.NoError(t, clients[i].Send(bid, func(answer builder.Answer, _ error) {
+			answers[i] = answer.Code
+			answered.Done()
+		}))
+		time.Sleep(time.Millisecond)
+	}
+	answered.Wait()
+	return answers, checkedAt
+}
+
+func TestTheBestOfACrowdIsCheckedFirstAndABadSignatureSpoilsNoOther(t *testing.T) {
+	bubble.Run(t, "crowd", func(t *testing.T) {
+		const builders, best, forger = 30, 15, 16
+		var bids []builder.Bid
+		for i := range builders {
+			bid := smallBid(i, map[int]uint64{best: 100, forger: 200}[i]+1)
+			if i == forger {
+				bid.Trace.Signature = smallBid(i, 5).Trace.Signature
+			}
+			bids = append(bids, lazy(bid))
+		}
+		answers, checkedAt := crowd(t, time.Second, bids...)
+		require.Equal(t, auction.BadSignature, answers[forger])
+		require.Len(t, checkedAt, builders-1)
+		for _, at := range checkedAt {
+			require.False(t, at.Before(checkedAt[best+1]))
+		}
+	})
+}
+
+func TestAReplacementThatGetsNoCheckInTimeIsRefused(t *testing.T) {
+	bubble.Run(t, "late", func(t *testing.T) {
+		answers, checkedAt := crowd(t, 5*time.Second, lazy(smallBid(0, 1)))
+		require.Equal(t, []auction.Code{auction.Overloaded}, answers)
+		require.Empty(t, checkedAt)
+	})
 }

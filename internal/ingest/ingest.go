@@ -27,6 +27,7 @@ type API struct {
 	top     *topFeed
 	limiters
 	blobUploads singleflight.Group
+	signatures  signatures
 
 	mu              sync.Mutex
 	strangersPieces *courier.Table

@@ -28,7 +28,7 @@ const checkEvery = 10 * time.Millisecond
 // maxRevealed bounds the checks that a builder costs whose every bid is refused.
 const maxRevealed = 4
 
-// signatureLimit is the time of any upload.
+// signatureLimit is the time of any upload, and of the wait for a check.
 const signatureLimit = 2 * time.Second
 
 // replace hands over a replaceable bid once its signature holds, since the auction withdraws earlier bids on sight of it.
@@ -61,10 +61,16 @@ func (s *session) takeUnchecked() (offers []*Offer) {
 // latestSigned returns those of some offers that the auction must see. One that a signed bid replaces is neither read nor checked.
 func (s *session) latestSigned(ctx context.Context, offers []*Offer) (signed []*Offer) {
 	latest, replaced := map[auction.Key]*Offer{}, map[*Offer][]*Offer{}
+	var overloaded error
 	for _, offer := range slices.Backward(offers) {
 		if next := latest[offer.Trace.Key()]; next != nil && offer.Sequence < next.Sequence {
 			replaced[next] = append(replaced[next], offer)
+		} else if overloaded != nil { // the rest have waited longer still
+			s.turnAway(overloaded, offer)
 		} else if err := guard.Run(func() error { return s.checkSignature(ctx, offer) }); err != nil {
+			if refusal, is := errors.AsType[*auction.Refusal](err); is && refusal.Code == auction.Overloaded {
+				overloaded = err
+			}
 			s.turnAway(err, offer)
 		} else {
 			latest[offer.Trace.Key()], signed = offer, append(signed, offer)
@@ -137,7 +143,7 @@ func (s *session) checkSignature(ctx context.Context, offer *Offer) error {
 		offer.Fetch = func(context.Context, func(payload.Piece)) (payload.Payload, error) { return pieces, nil }
 	}
 	// A lowering counts even if its stream has ended since.
-	return s.api.mux.Replacements.Run(context.WithoutCancel(ctx), web.ClientOf(s.request), func() error { return offer.Trace.Verify(s.api.backend.Network()) })
+	return s.api.signatures.verify(context.WithoutCancel(ctx), s.api.mux.Replacements, web.ClientOf(s.request), &s.signer, offer.Trace, s.api.backend.Network())
 }
 
 // consent is what a builder's listing says of firm bids.

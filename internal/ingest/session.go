@@ -62,6 +62,7 @@ type session struct {
 	uploads map[uint64]*io.PipeWriter // those asked for, by bid
 	// unchecked are the replaceable bids that wait for the goroutine which is checking.
 	unchecked []*Offer
+	signer    signer
 	checking  bool
 }
 

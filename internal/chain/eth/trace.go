@@ -10,6 +10,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 	"github.com/holiman/uint256"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/bls"
 	"github.com/tollgate-relay/tollgate/internal/chain/builderapi"
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -148,6 +149,24 @@ func (t SignedTrace) Verify(network *Network) error {
 		return auction.Refuse(auction.BadSignature, "invalid builder signature")
 	}
 	return nil
+}
+
+// VerifyTraces returns what Verify would for each, at about half the cost while all are valid. It uses one core.
+func VerifyTraces(network *Network, traces []SignedTrace) []error {
+	verdicts := make([]error, len(traces))
+	if len(traces) > 1 {
+		batch := bls.NewBatch()
+		for _, t := range traces {
+			batch.Add(t.Builder, rootOf(t.message()), network.BuilderDomain(), t.Signature)
+		}
+		if batch.AllValid() {
+			return verdicts
+		}
+	}
+	for i, t := range traces {
+		verdicts[i] = t.Verify(network)
+	}
+	return verdicts
 }
 
 // message returns what the signature is on.

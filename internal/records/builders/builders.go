@@ -73,6 +73,8 @@ type List struct {
 	book trust.Book
 	// digested is the book's digest, or nil if the book has changed since.
 	digested *uint64
+	// summed is kept, as summing up thousands of builders takes milliseconds, and status is asked for often.
+	summed atomic.Pointer[summed]
 	// changes counts the book's, and pruned is the digest of the marks by which the disk was last pruned.
 	changes uint64
 	pruned  atomic.Uint64

@@ -22,6 +22,7 @@ func (l *List) SetFile(file trust.File) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.file = file
+	l.summed.Store(nil)
 }
 
 // seed returns what the roster file adds to a quorum's book as the relay starts. A book may be empty because its founders crashed too soon.

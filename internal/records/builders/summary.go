@@ -16,11 +16,28 @@ type Summary struct {
 	Differences []string `json:"differences,omitempty"`
 }
 
+type summed struct {
+	Summary
+	changes  uint64
+	caughtUp bool
+}
+
 // Summary sums up this relay's copy.
 func (l *List) Summary() Summary {
-	s := Summary{Digest: uint32(l.digest() >> 32)}
+	digest := uint32(l.digest() >> 32)
 	l.mu.RLock()
 	defer l.mu.RUnlock()
+	s, caughtUp := l.summed.Load(), l.hasCaughtUp()
+	if s == nil || s.changes != l.changes || s.caughtUp != caughtUp {
+		s = &summed{l.sumUp(caughtUp), l.changes, caughtUp}
+		l.summed.Store(s)
+	}
+	summary := s.Summary
+	summary.Digest = digest
+	return summary
+}
+
+func (l *List) sumUp(caughtUp bool) (s Summary) {
 	count := func(total *int, is bool) {
 		if is {
 			*total++
@@ -32,7 +49,7 @@ func (l *List) Summary() Summary {
 		count(&s.Blocked, standing.Blocked)
 		count(&s.Suspended, standing.Suspended)
 	}
-	if l.hasCaughtUp() {
+	if caughtUp {
 		s.Differences = l.book.Differences(l.file)
 	}
 	return s
