@@ -97,7 +97,7 @@ type buildersShowCmd struct {
 
 func (c *buildersShowCmd) Run(ctx context.Context, group *buildersCmd) error {
 	var report status.BuilderReport
-	flags := reportFlags{Config: group.Config, Admin: c.Admin, JSON: c.JSON}
+	flags := reportFlags{adminFlags{Config: group.Config, Admin: c.Admin}, c.JSON}
 	if err := flags.show(ctx, "/builders", &report); err != nil || len(report.Differing) == 0 {
 		return err
 	}

@@ -15,6 +15,7 @@ type commands struct {
 	Relay             relayCmd             `cmd:"" help:"Run a relay."`
 	Status            statusCmd            `cmd:"" help:"Say what works and what is wrong, at one relay or at all."`
 	Slot              slotCmd              `cmd:"" help:"Tell what happened in a slot, as all relays saw it."`
+	Statement         statementCmd         `cmd:"" help:"Print the co-op's sales, stake and takings, checked against the chain."`
 	Doctor            doctorCmd            `cmd:"" help:"Check a set-up, and name the fix for what is wrong."`
 	Found             foundCmd             `cmd:"" help:"Start a new network, once all of its voters are running."`
 	Recover           recoverCmd           `cmd:"" help:"Let voters with empty or restored disks go on without voters that are gone."`
@@ -33,6 +34,7 @@ type commands struct {
 	Acts              actsCmd              `cmd:"" help:"List which member changed what, and when."`
 	Terms             termsCmd             `cmd:"" help:"Issue proposers' tokens, or set the list of addresses that they may avoid."`
 	SignTerms         signTermsCmd         `cmd:"" group:"For proposers:" help:"Sign a validator's terms: its trusted builders, simulation and filtering."`
+	AuditProposer     auditProposerCmd     `cmd:"" group:"For proposers:" help:"Say for each of some validators' slots whether it was offered the best bid."`
 	Gateway           gatewayCmd           `cmd:"" group:"For builders:" help:"Give an unmodified builder the streaming API, from its own machine."`
 	Load              loadCmd              `cmd:"" group:"For testing:" help:"Play the builders and probes of a scenario against running relays."`
 	Proposer          proposerCmd          `cmd:"" group:"For testing:" help:"Play the proposer of a scenario against running relays."`

@@ -14,14 +14,13 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
-// reportFlags are those of a command that prints a report from a relay's admin listener.
-type reportFlags struct {
+// adminFlags name a relay's admin listener.
+type adminFlags struct {
 	Config string `default:"tollgate.toml" help:"The relay's config file, which names its admin listener." placeholder:"FILE"`
 	Admin  string `help:"The admin listener's address or URL, in place of a config file." placeholder:"HOST:PORT"`
-	JSON   bool   `help:"Print JSON."`
 }
 
-func (f *reportFlags) show(ctx context.Context, path string, report interface{ Write(io.Writer) error }) error {
+func (f *adminFlags) ask(call func(admin string) error) error {
 	if f.Admin == "" {
 		settings, err := config.Load(f.Config)
 		if err != nil {
@@ -29,12 +28,24 @@ func (f *reportFlags) show(ctx context.Context, path string, report interface{ W
 		}
 		f.Admin = settings.AdminListen
 	}
-	if err := status.Fetch(ctx, f.Admin, path, report); errors.Is(err, status.ErrRefused) {
-		return err
-	} else if err != nil {
-		return fmt.Errorf("no relay answers at %s: start it, or check admin_listen (%w)", f.Admin, err)
-	}
-	return printReport(report, f.JSON)
+	return call(f.Admin)
+}
+
+// reportFlags are those of a command that prints a report from a relay's admin listener.
+type reportFlags struct {
+	adminFlags
+	JSON bool `help:"Print JSON."`
+}
+
+func (f *reportFlags) show(ctx context.Context, path string, report interface{ Write(io.Writer) error }) error {
+	return f.ask(func(admin string) error {
+		if err := status.Fetch(ctx, admin, path, report); errors.Is(err, status.ErrRefused) {
+			return err
+		} else if err != nil {
+			return fmt.Errorf("no relay answers at %s: start it, or check admin_listen (%w)", admin, err)
+		}
+		return printReport(report, f.JSON)
+	})
 }
 
 func printReport(report interface{ Write(io.Writer) error }, asJSON bool) error {

@@ -41,6 +41,8 @@ func (r *Relay) adminHandler() http.Handler {
 		w.Header().Set("Location", "../slots") // relative, so that it works under a proxy's prefix
 		w.WriteHeader(http.StatusFound)
 	})
+	mux.Handle("GET /books", r.onceStarted(func(w http.ResponseWriter, request *http.Request) { r.booksDesk().ServeExtent(w, request) }))
+	mux.Handle("GET /books/pages", r.onceStarted(func(w http.ResponseWriter, request *http.Request) { r.booksDesk().ServePages(w, request) }))
 	mux.Handle("GET /metrics", r.metrics)
 	mux.Handle("GET /links", r.onceStarted(func(w http.ResponseWriter, request *http.Request) {
 		status.WriteJSON(w, r.probeLinks(request.Context(), r.home().WithJoiners(r.rosterFile.Load())))

@@ -196,7 +196,7 @@ func (r *Relay) loops() []func(context.Context) {
 		func(ctx context.Context) {
 			r.beacon.KeepEvidence(ctx, filepath.Join(r.setup.Relay.DataDir, "evidence"))
 		},
-		r.watchBuilderKeys, r.watchPQKey, r.leases.Run, r.prepareLeaves,
+		r.keepBooks, r.watchBuilderKeys, r.watchPQKey, r.leases.Run, r.prepareLeaves,
 		func(ctx context.Context) { r.rules.Run(ctx, r.log) },
 		func(ctx context.Context) { r.onChain.Watch(ctx, r.beacon.Builder, r.log) },
 		func(ctx context.Context) { r.simulators.Run(ctx, r.network) },

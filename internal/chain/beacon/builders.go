@@ -26,6 +26,12 @@ const (
 	Unknown = "unknown"
 )
 
+// ErrNoPQBuilder says that a builder cannot be looked up.
+var ErrNoPQBuilder = errors.New("from Izar on a builder is known by its post-quantum key, and this one's is not at hand")
+
+// ErrPQAbsent says that the key at hand is not on the chain.
+var ErrPQAbsent = errors.New("the chain has no builder with the post-quantum key that this relay holds")
+
 // Builder is an entry in the beacon state's list of builders.
 type Builder struct {
 	Index   uint64 `json:"index,string"`
@@ -55,7 +61,7 @@ func (c *Client) builderKeyAt(slot auction.Slot, builder auction.PublicKey) (auc
 	if key, ok := known.(auction.PublicKey); ok {
 		return key, nil
 	}
-	return builder, errors.New("from Izar on a builder is known by its post-quantum key, and this one's is not at hand")
+	return builder, ErrNoPQBuilder
 }
 
 // Builder looks a key up in the head state of a node that is in sync. It fails until the head is in Gloas.
@@ -96,7 +102,7 @@ func (c *Client) BuilderAfter(ctx context.Context, block BidBlock, key auction.P
 	})
 	// Only this relay's file says that the key is the builder's, so its absence says nothing that another relay could go by.
 	if err == nil && found.Status == Unknown && c.network.InIzar(block.Slot) {
-		err = errors.New("the chain has no builder with the post-quantum key that this relay holds")
+		err = ErrPQAbsent
 	}
 	return found, err
 }
@@ -151,36 +157,52 @@ func (b BidBlock) AsSold() stake.Block {
 // BidBlock reads a block by its root.
 func (c *Client) BidBlock(ctx context.Context, root auction.Hash) (BidBlock, error) {
 	return firstAnswer(ctx, c, func(n *node, ctx context.Context) (BidBlock, error) {
-		var block struct {
-			Message struct {
-				Slot   auction.Slot `json:"slot,string"`
-				Parent phase0.Root  `json:"parent_root"`
-				State  phase0.Root  `json:"state_root"`
-				Body   struct {
-					Bid struct {
-						Message struct {
-							Payload phase0.Root `json:"block_hash"`
-							BuiltOn phase0.Root `json:"parent_block_hash"`
-							Builder *uint64     `json:"builder_index,string"`
-							Value   stake.Gwei  `json:"value,string"`
-							Sold    phase0.Root `json:"devnet_stands_for"`
-						}
-					} `json:"signed_execution_payload_bid"`
-				}
+		b, err := n.bidBlock(ctx, c.network, root)
+		return b.BidBlock, err
+	})
+}
+
+func (n *node) bidBlock(ctx context.Context, network *eth.Network, root auction.Hash) (FinalBlock, error) {
+	var block struct {
+		Message struct {
+			Slot   auction.Slot `json:"slot,string"`
+			Parent phase0.Root  `json:"parent_root"`
+			State  phase0.Root  `json:"state_root"`
+			Body   struct {
+				Bid struct {
+					Message struct {
+						Payload phase0.Root `json:"block_hash"`
+						BuiltOn phase0.Root `json:"parent_block_hash"`
+						Builder *uint64     `json:"builder_index,string"`
+						Value   stake.Gwei  `json:"value,string"`
+						Sold    phase0.Root `json:"devnet_stands_for"`
+					}
+				} `json:"signed_execution_payload_bid"`
+				Requests struct {
+					Deposits []struct {
+						Key    string `json:"pubkey"`
+						Amount number
+					} `json:"builder_deposits"`
+				} `json:"parent_execution_requests"`
 			}
 		}
-		err := n.get(ctx, "/eth/v2/beacon/blocks/"+root.String(), &block)
-		m, bid := block.Message, block.Message.Body.Bid.Message
-		b := BidBlock{root: root, state: auction.Hash(m.State), standsFor: auction.Hash(bid.Sold), Block: stake.Block{
-			Slot: m.Slot, Parent: auction.Hash(m.Parent), Payload: auction.Hash(bid.Payload), BuiltOn: auction.Hash(bid.BuiltOn), Value: bid.Value,
-		}}
-		if bid.Builder != nil {
-			b.Builder = *bid.Builder
-		} else if err == nil && c.network.InGloas(m.Slot) {
-			err = errors.New("the block names no builder")
-		}
-		return b, err
-	})
+	}
+	err := n.get(ctx, "/eth/v2/beacon/blocks/"+root.String(), &block)
+	m, bid := block.Message, block.Message.Body.Bid.Message
+	b := BidBlock{root: root, state: auction.Hash(m.State), standsFor: auction.Hash(bid.Sold), Block: stake.Block{
+		Slot: m.Slot, Parent: auction.Hash(m.Parent), Payload: auction.Hash(bid.Payload), BuiltOn: auction.Hash(bid.BuiltOn), Value: bid.Value,
+	}}
+	if bid.Builder != nil {
+		b.Builder = *bid.Builder
+	} else if err == nil && network.InGloas(m.Slot) {
+		err = errors.New("the block names no builder")
+	}
+	whole := FinalBlock{BidBlock: b}
+	for _, d := range m.Body.Requests.Deposits {
+		key, _ := eth.ParseValidatorKey(d.Key) // anyone may deposit, and one that cannot be read is not the network's
+		whole.Deposits = append(whole.Deposits, BuilderDeposit{key, stake.Gwei(d.Amount)})
+	}
+	return whole, err
 }
 
 // ChainID returns the execution chain's id.

@@ -183,6 +183,7 @@ type header struct {
 	// optimistic means that the block's transactions have not been executed yet.
 	optimistic bool
 	canonical  bool
+	proposer   uint64
 }
 
 // header takes "head", a slot or a block root.
@@ -194,15 +195,16 @@ func (n *node) header(ctx context.Context, id string) (header, error) {
 			Canonical bool
 			Header    struct {
 				Message struct {
-					Slot   auction.Slot `json:"slot,string"`
-					Parent phase0.Root  `json:"parent_root"`
+					Slot     auction.Slot `json:"slot,string"`
+					Parent   phase0.Root  `json:"parent_root"`
+					Proposer uint64       `json:"proposer_index,string"`
 				}
 			}
 		}
 	}
 	err := n.call(ctx, http.MethodGet, "/eth/v1/beacon/headers/"+id, nil, &reply)
 	message := reply.Data.Header.Message
-	return header{auction.Hash(reply.Data.Root), auction.Hash(message.Parent), message.Slot, reply.Optimistic, reply.Data.Canonical}, err
+	return header{auction.Hash(reply.Data.Root), auction.Hash(message.Parent), message.Slot, reply.Optimistic, reply.Data.Canonical, message.Proposer}, err
 }
 
 // duties prefers version 2 in Gloas, as only that has the dependent root of an epoch earlier.

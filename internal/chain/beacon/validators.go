@@ -89,7 +89,22 @@ func (n *node) activeOrPendingInTime(ctx context.Context, keys []auction.PublicK
 	return all, nil
 }
 
-func (n *node) activeOrPending(ctx context.Context, keys []auction.PublicKey) (map[auction.PublicKey]bool, error) {
+// Indexes returns those of some keys that are or were validators', by their index.
+func (c *Client) Indexes(ctx context.Context, keys []auction.PublicKey) (map[uint64]auction.PublicKey, error) {
+	indexes := map[uint64]auction.PublicKey{}
+	for some := range slices.Chunk(keys, keysPerRequest) {
+		found, err := firstAnswer(ctx, c, func(n *node, ctx context.Context) ([]validator, error) { return n.validatorsWith(ctx, some) })
+		if err != nil {
+			return nil, err
+		}
+		for _, v := range found {
+			indexes[uint64(v.Index)] = auction.PublicKey(v.Validator.Key)
+		}
+	}
+	return indexes, nil
+}
+
+func (n *node) validatorsWith(ctx context.Context, keys []auction.PublicKey) ([]validator, error) {
 	ids := make([]string, len(keys))
 	for i, key := range keys {
 		ids[i] = idOf(key)
@@ -100,11 +115,17 @@ func (n *node) activeOrPending(ctx context.Context, keys []auction.PublicKey) (m
 		return nil, err
 	}
 	var reply struct{ Data []validator }
-	if err := n.call(ctx, http.MethodPost, validatorsPath, bytes.NewReader(request), &reply); err != nil {
+	err = n.call(ctx, http.MethodPost, validatorsPath, bytes.NewReader(request), &reply)
+	return reply.Data, err
+}
+
+func (n *node) activeOrPending(ctx context.Context, keys []auction.PublicKey) (map[auction.PublicKey]bool, error) {
+	validators, err := n.validatorsWith(ctx, keys)
+	if err != nil {
 		return nil, err
 	}
-	found := make(map[auction.PublicKey]bool, len(reply.Data))
-	for _, v := range reply.Data {
+	found := make(map[auction.PublicKey]bool, len(validators))
+	for _, v := range validators {
 		found[auction.PublicKey(v.Validator.Key)] = strings.HasPrefix(v.Status, "active") || strings.HasPrefix(v.Status, "pending")
 	}
 	return found, nil

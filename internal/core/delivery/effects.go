@@ -78,7 +78,7 @@ type Examine struct {
 // Keep asks for a sale to be synced to disk. SaleSynced follows. If it has no settled row at a later start, it is given to Kept.
 type Keep struct{ KeptSale }
 
-// Offered is news that this relay has first given out a bid's header, at a network time before its block was signed.
+// Offered is news that this relay has given out a bid's header, at a network time before its block was signed.
 type Offered struct {
 	Bid *auction.Bid
 	At  time.Duration

@@ -49,8 +49,10 @@ func (d *Deliverer) accountOf(bid auction.Ref) *account {
 
 // Served notes that a bid's header has been given out.
 func (d *Deliverer) Served(bid *auction.Bid) {
-	if a := d.accountOf(bid.Ref()); !d.isSigned(bid.Ref()) && !slices.Contains(a.served, bid.ID) {
-		a.served = append(a.served, bid.ID)
+	if a := d.accountOf(bid.Ref()); !d.isSigned(bid.Ref()) {
+		if !slices.Contains(a.served, bid.ID) {
+			a.served = append(a.served, bid.ID)
+		}
 		d.Emit(Offered{Bid: bid, At: d.NetworkTime})
 	}
 }

@@ -173,10 +173,12 @@ func (s *Server) blockIn(w http.ResponseWriter, r *http.Request) *block {
 	id := r.PathValue("id")
 	if _, err := strconv.ParseUint(id, 10, 64); err == nil {
 		b = s.publishedIn(id)
+	} else if id == "finalized" {
+		b = s.plan.finalizedAt(b)
 	} else if id != "head" {
 		root, err := eth.ParseHash(id)
 		if err != nil {
-			writeError(w, http.StatusBadRequest, `a block id must be "head", a slot or a root`)
+			writeError(w, http.StatusBadRequest, `a block id must be "head", "finalized", a slot or a root`)
 			return nil
 		}
 		s.mu.Lock()

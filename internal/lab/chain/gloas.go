@@ -185,6 +185,6 @@ func (s *Server) getBlock(w http.ResponseWriter, r *http.Request) {
 	}
 	writeState(w, object{"message": object{
 		"slot": text(b.slot), "parent_root": text(b.parentRoot()), "state_root": text(s.stateRoot(b)),
-		"body": object{"signed_execution_payload_bid": object{"message": s.bidIn(b)}},
+		"body": object{"signed_execution_payload_bid": object{"message": s.bidIn(b)}, "parent_execution_requests": object{"builder_deposits": s.plan.depositsIn(b)}},
 	}})
 }

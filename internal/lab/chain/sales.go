@@ -134,7 +134,6 @@ func (p *Plan) publishedFor(b *block) (found importedBlock) {
 
 // finalChildOf returns the block that follows b once no reorg can replace either, or nil if b is replaced.
 func (p *Plan) finalChildOf(b *block) *block {
-	const deeperThanReorgs = 8
 	for child := p.Slot(b.slot + deeperThanReorgs).Final().block; child.parent != nil; child = child.parent {
 		if child.parent.root == b.root {
 			return child

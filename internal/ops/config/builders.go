@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/holiman/uint256"
+
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
@@ -58,10 +60,7 @@ func (r *Roster) validateBuilders(f *tomlfile.File) {
 // Ether is an amount above zero, written as a decimal number of ETH. It converts to auction.Value.
 type Ether auction.Value
 
-var (
-	weiPerEther = big.NewInt(1e18)
-	decimal     = regexp.MustCompile(`^(\d{1,18})(?:\.(\d{1,18}))?$`)
-)
+var decimal = regexp.MustCompile(`^(\d{1,18})(?:\.(\d{1,18}))?$`)
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (e *Ether) UnmarshalText(text []byte) error {
@@ -78,6 +77,9 @@ func (e *Ether) UnmarshalText(text []byte) error {
 func (e Ether) MarshalText() ([]byte, error) { return []byte(e.String()), nil }
 
 func (e Ether) String() string {
-	exact := new(big.Rat).SetFrac(auction.Value(e).Big(), weiPerEther).FloatString(18)
-	return strings.TrimSuffix(strings.TrimRight(exact, "0"), ".")
+	const decimals = 18
+	wei := new(uint256.Int).SetBytes32(e[:]).Dec()
+	wei = strings.Repeat("0", max(decimals+1-len(wei), 0)) + wei
+	point := len(wei) - decimals
+	return strings.TrimSuffix(strings.TrimRight(wei[:point]+"."+wei[point:], "0"), ".")
 }

@@ -38,6 +38,7 @@ type offerRow struct {
 	BlockHash   string `json:"block_hash"`
 	Value       string `json:"value"`
 	TimestampMs int64  `json:"timestamp_ms,string"`
+	LastMs      int64  `json:"last_timestamp_ms,string"`
 }
 
 // RouteSales adds the endpoint that says what was offered and sold in a slot, and by which relays.
@@ -64,28 +65,23 @@ func RouteSales(mux *web.Mux, sales Sales, nameOf func(roster.RelayID) string) {
 func asSales(d ledger.Dealings, nameOf func(roster.RelayID) string) slotSales {
 	shown := slotSales{Delivered: []saleRow{}, Offered: []offerRow{}}
 	for _, p := range d.Offered {
-		shown.Offered = append(shown.Offered, offerRow{nameOf(p.By), p.BlockHash.String(), p.Value.String(), p.AtMs})
+		shown.Offered = append(shown.Offered, offerRow{nameOf(p.By), p.BlockHash.String(), p.Value.String(), p.AtMs, max(p.AtMs, p.LastMs)})
+	}
+	names := func(relays []roster.RelayID) []string {
+		names := []string{}
+		for _, id := range relays {
+			if !slices.Contains(names, nameOf(id)) {
+				names = append(names, nameOf(id))
+			}
+		}
+		return names
 	}
 	for _, row := range d.Sold {
-		// If the value is unknown, a relay's part in any of the block's bids may have been its part in the sale.
-		relaysIn := func(parts []ledger.Part, anyValue bool) []string {
-			names := []string{}
-			for _, p := range parts {
-				if p.BlockHash == row.Rank.BlockHash && (anyValue || p.Value == row.Rank.Value) && !slices.Contains(names, nameOf(p.By)) {
-					names = append(names, nameOf(p.By))
-				}
-			}
-			return names
-		}
-		sale := saleRow{
-			deliveredRow: asDelivered(row),
-			TakenBy:      relaysIn(d.Entered, row.IsInferred()), ServedBy: relaysIn(d.Offered, row.IsInferred()), PublishedBy: relaysIn(d.Published, true),
-		}
-		for _, p := range d.Payments {
-			if p.BlockHash == row.Rank.BlockHash && p.Value == row.Rank.Value {
-				if sale.BlockRoot, sale.Payee, sale.PaidFrom = p.Root.String(), p.Payee.String(), "block"; p.FromStake {
-					sale.PaidFrom = "stake"
-				}
+		c := d.Credit(row)
+		sale := saleRow{deliveredRow: asDelivered(row), TakenBy: names(c.TakenBy), ServedBy: names(c.ServedBy), PublishedBy: names(c.PublishedBy)}
+		if p := c.Payment; p != nil {
+			if sale.BlockRoot, sale.Payee, sale.PaidFrom = p.Root.String(), p.Payee.String(), "block"; p.FromStake {
+				sale.PaidFrom = "stake"
 			}
 		}
 		shown.Delivered = append(shown.Delivered, sale)

@@ -17,9 +17,10 @@ import (
 // The book's own keys are:
 //
 //	'K' a sheet's key                       its numbers
+//	'A' a page's first slot                 nothing
 //	'I' a filter's tag and value, a slot    nothing, if a bid of the slot may pass that filter
 const (
-	sheetPrefix, filterPrefix = 'K', 'I'
+	sheetPrefix, pagePrefix, filterPrefix = 'K', 'A', 'I'
 	// filterSize keeps a tag and 8 bytes of a hash or key. One that collides costs a look at another slot.
 	filterSize = 1 + 8
 	// dropSheets is how many expired sheets go in one write.
@@ -55,6 +56,8 @@ func indexSheet(batch *pebble.Batch, before, after []byte) (err error) {
 	s, _ := decodeSheet(record)
 	if s.part == marksPart {
 		return nil
+	} else if s.part == pagePart {
+		return edit(pagesFrom(s.slot), nil)
 	} else if err = edit(append([]byte{sheetPrefix}, s.key()...), record[sheetNameSize:sheetHeadSize]); s.part != bidsPart {
 		return err
 	}
@@ -73,7 +76,7 @@ func indexSheet(batch *pebble.Batch, before, after []byte) (err error) {
 }
 
 func (b *book) hasExpired(record []byte) bool {
-	return len(record) >= sheetHeadSize && record[8] != marksPart && uint64(slotIn(record)) < b.horizon.Load()
+	return len(record) >= sheetHeadSize && record[8] != marksPart && record[8] != pagePart && uint64(slotIn(record)) < b.horizon.Load()
 }
 
 func (b *book) marks() (marks, error) {

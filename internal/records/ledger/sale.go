@@ -31,8 +31,10 @@ type Part struct {
 	// Value and AtMs are zero for a publication, which is the same at each of a block's values, and may be repeated.
 	Value auction.Value `cbor:"2,keyasint,omitzero"`
 	// AtMs is the network time of the first such event at that relay, in Unix milliseconds.
-	AtMs int64          `cbor:"3,keyasint"`
-	By   roster.RelayID `cbor:"-"`
+	AtMs int64 `cbor:"3,keyasint"`
+	// LastMs is that of the last, if there were several.
+	LastMs int64          `cbor:"4,keyasint,omitzero"`
+	By     roster.RelayID `cbor:"-"`
 }
 
 // Payment says how a sold block paid its proposer. Its fields are a stored format.
@@ -82,8 +84,11 @@ func (l *Ledger) Published(bid *auction.Bid) {
 }
 
 func withPart(known []Part, bid *auction.Bid, at time.Time) []Part {
-	if slices.ContainsFunc(known, func(p Part) bool { return p.BlockHash == bid.Rank.BlockHash && p.Value == bid.Rank.Value }) {
-		return known
+	for i, p := range slices.Backward(known) {
+		if p.BlockHash == bid.Rank.BlockHash && p.Value == bid.Rank.Value {
+			known[i].LastMs = at.UnixMilli()
+			return known
+		}
 	}
 	return append(known, Part{BlockHash: bid.Rank.BlockHash, Value: bid.Rank.Value, AtMs: at.UnixMilli()})
 }
@@ -161,6 +166,33 @@ func (l *Ledger) Dealings(ctx context.Context, slot auction.Slot) (d Dealings, e
 	facts, err := l.Facts(ctx, slot)
 	d.add(facts)
 	return d, err
+}
+
+// Credit is what the record says of one of its sold blocks.
+type Credit struct {
+	// Payment is nil if an earlier release recorded the block, or the record has expired.
+	Payment                        *Payment
+	TakenBy, ServedBy, PublishedBy []roster.RelayID
+}
+
+// Credit says how a block was paid for, and who took part in its sale.
+func (d *Dealings) Credit(row Row) Credit {
+	// If the value is unknown, a relay's part in any of the block's bids may have been its part in the sale.
+	relaysIn := func(parts []Part, anyValue bool) (relays []roster.RelayID) {
+		for _, p := range parts {
+			if p.BlockHash == row.Rank.BlockHash && (anyValue || p.Value == row.Rank.Value) && !slices.Contains(relays, p.By) {
+				relays = append(relays, p.By)
+			}
+		}
+		return relays
+	}
+	c := Credit{TakenBy: relaysIn(d.Entered, row.IsInferred()), ServedBy: relaysIn(d.Offered, row.IsInferred()), PublishedBy: relaysIn(d.Published, true)}
+	for _, p := range d.Payments {
+		if p.BlockHash == row.Rank.BlockHash && p.Value == row.Rank.Value {
+			c.Payment = &p
+		}
+	}
+	return c
 }
 
 // add passes over what it cannot read, which a later release may have written.

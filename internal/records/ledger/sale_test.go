@@ -15,6 +15,7 @@ func TestTheRecordHasEachRelaysPartInASale(t *testing.T) {
 	entry, server := n.relays[0], n.relays[follower]
 	entry.Took(sold, at)
 	server.Offered(sold, at)
+	server.Offered(sold, at.Add(250*time.Millisecond))
 	for i := range uint64(2 * maxOffers) { // somebody polls, and a late row must not lose the first offer
 		other := &auction.Bid{Key: sold.Key, Rank: auction.Rank{Value: auction.Wei(100 + i), BlockHash: auction.Hash{1}}}
 		entry.Took(other, at)
@@ -38,10 +39,10 @@ func TestTheRecordHasEachRelaysPartInASale(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, d.Sold, 1)
 	require.Equal(t, []Payment{{BlockHash: sold.Rank.BlockHash, Root: auction.Hash{7}, Value: sold.Rank.Value, Sure: true, Payee: d.Sold[0].FeeRecipient}}, d.Payments)
-	require.Equal(t, []Part{{sold.Rank.BlockHash, sold.Rank.Value, 1000, 0}}, d.Entered)
+	require.Equal(t, []Part{{sold.Rank.BlockHash, sold.Rank.Value, 1000, 0, 0}}, d.Entered)
 	require.Equal(t, []Part{{BlockHash: sold.Rank.BlockHash, By: 1}}, d.Published)
 	require.Len(t, d.Offered, maxOffers+1)
-	require.Equal(t, Part{sold.Rank.BlockHash, sold.Rank.Value, 1000, follower}, d.Offered[0])
+	require.Equal(t, Part{sold.Rank.BlockHash, sold.Rank.Value, 1000, 1250, follower}, d.Offered[0])
 }
 
 func FuzzDealings(f *testing.F) {

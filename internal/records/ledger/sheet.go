@@ -19,7 +19,7 @@ import (
 //
 // Two sheets of one key merge by union. Each number takes the greater, and each name the lesser value.
 const (
-	bidsPart, factsPart, marksPart = 'b', 'f', 'm'
+	bidsPart, factsPart, marksPart, pagePart = 'b', 'f', 'm', 'a'
 
 	sheetNameSize = 8 + 1 + 2
 	sheetHeadSize = sheetNameSize + 2*8

@@ -70,7 +70,14 @@ func removeRow(batch *pebble.Batch, kind Kind, row *Row) (err error) {
 	return err
 }
 
-func (t *table) find(q Query) (rows []Row, err error) {
+func (t *table) find(q Query) ([]Row, error) {
+	if q.Order == LowestFirst {
+		return t.scan(q, kv.Ascending)
+	}
+	return t.scan(q, kv.Descending)
+}
+
+func (t *table) scan(q Query, order kv.Order) (rows []Row, err error) {
 	if q.Oldest > q.Newest || q.Limit == 0 {
 		return nil, nil
 	}
@@ -78,10 +85,7 @@ func (t *table) find(q Query) (rows []Row, err error) {
 	if q.After != nil {
 		upper = q.index().key(q.After)
 	}
-	order, seen := kv.Descending, 0
-	if q.Order == LowestFirst {
-		order = kv.Ascending
-	}
+	seen := 0
 	err = t.db.Read(func(db *pebble.DB) error {
 		return kv.Scan(db, lower, upper, order, func(_, value []byte) error {
 			if seen++; seen > maxScan {

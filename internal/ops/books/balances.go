@@ -1,0 +1,68 @@
+package books
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/stake"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
+)
+
+// owedEpochs is for how long the chain may leave a bid in its builder's balance.
+const owedEpochs = 4
+
+// Balance is the chain's figure for the network's builders, after a slot.
+type Balance struct {
+	Slot  auction.Slot
+	Stake stake.Gwei
+}
+
+// balances checks that the lines explain each change in the stake.
+type balances struct {
+	epoch auction.Slot
+	// blindUntil is the slot up to which a missing page may have bids that are still owed.
+	blindUntil auction.Slot
+	// ahead were read after the last line that has come.
+	ahead []Balance
+	last  *Balance
+	// recent are the bids that may not have left the balance, and wasOwed their sum at the last one.
+	recent                   []Block
+	wasOwed, spent, deposits stake.Gwei
+}
+
+// note takes a page's balance if that was read as the page became final, so that they come in order.
+func (c *balances) note(page *Page) {
+	if page.ReadAt < page.First+2*c.epoch {
+		c.ahead = append(c.ahead, Balance{page.ReadAt, page.balance()})
+	}
+}
+
+func (c *balances) add(b Block) {
+	if c.spent, c.deposits = c.spent+b.Bid, c.deposits+b.Deposit; b.Bid > 0 {
+		c.recent = append(c.recent, b)
+	}
+}
+
+// before returns the next balance from before a slot, once all of the blocks up to it have been added.
+func (c *balances) before(slot auction.Slot) (now Balance, difference string, found bool) {
+	if len(c.ahead) == 0 || c.ahead[0].Slot >= slot {
+		return now, "", false
+	}
+	now, c.ahead = c.ahead[0], c.ahead[1:]
+	c.recent = slices.DeleteFunc(c.recent, func(b Block) bool { return b.Slot+owedEpochs*c.epoch < now.Slot })
+	var owed stake.Gwei
+	for _, b := range c.recent {
+		owed += b.Bid
+	}
+	if c.last != nil && c.last.Slot >= c.blindUntil {
+		switch in, out := c.last.Stake+c.deposits, now.Stake+c.spent; {
+		case in > out+c.wasOwed:
+			difference = fmt.Sprintf("at least %s ETH has left the stake since slot %d with no bid, as in an exit", config.InEther(in-out-c.wasOwed), c.last.Slot)
+		case out > in+owed:
+			difference = fmt.Sprintf("the stake has at least %s ETH more than its deposits and bids since slot %d explain", config.InEther(out-in-owed), c.last.Slot)
+		}
+	}
+	c.last, c.wasOwed, c.spent, c.deposits = &now, owed, 0, 0
+	return now, difference, true
+}

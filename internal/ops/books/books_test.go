@@ -1,0 +1,240 @@
+package books
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/base/tabular"
+	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/stake"
+	"github.com/tollgate-relay/tollgate/internal/records/ledger"
+)
+
+const epoch, ourIndex = 4, 7
+
+var ourKey = auction.PublicKey{1}
+
+// world is a chain whose roots are its slots plus one, and a ledger.
+type world struct {
+	network *eth.Network
+	blocks  []beacon.FinalBlock
+	pruned  auction.Slot
+	balance stake.Gwei
+	agreed  []auction.PublicKey
+	pages   map[auction.Slot][]byte
+	rows    []ledger.Row
+}
+
+func newWorld() *world {
+	w := &world{network: ethtest.Network(eth.Gloas, time.Date(2027, 1, 25, 23, 59, 0, 0, time.UTC), 12*time.Second), pages: map[auction.Slot][]byte{}, balance: 1000, agreed: []auction.PublicKey{ourKey}}
+	w.network.SlotsPerEpoch = epoch
+	w.extend(0)
+	return w
+}
+
+// extend adds a block with a bid from our stake, or with another builder's if that is zero.
+func (w *world) extend(bid stake.Gwei) *beacon.FinalBlock {
+	var b beacon.FinalBlock
+	at := byte(len(w.blocks))
+	b.Block = stake.Block{Slot: auction.Slot(at), Parent: auction.Hash{at}, Payload: auction.Hash{1, at}, BuiltOn: auction.Hash{1, at - 1}, Value: 5}
+	if bid > 0 {
+		b.Builder, b.Value = ourIndex, bid
+	}
+	w.blocks, w.balance = append(w.blocks, b), w.balance-bid
+	return &w.blocks[at]
+}
+
+func (w *world) sell(b *beacon.FinalBlock, wei uint64) {
+	w.rows = append(w.rows, ledger.Row{Key: auction.Key{Slot: b.Slot}, Rank: auction.Rank{Value: auction.Wei(wei), BlockHash: b.Payload, Builder: auction.PublicKey{9}}})
+}
+
+// finish extends the chain by epochs, and writes a page after each.
+func (w *world) finish(t *testing.T, epochs int) {
+	for range epochs {
+		for w.extend(0).Slot%epoch != 0 {
+		}
+		require.NoError(t, w.catchUp(t))
+	}
+}
+
+func (w *world) catchUp(t *testing.T) error {
+	k := Keeper{
+		Network: w.network, Ledger: w, Chain: w, Builders: func(auction.Slot) []auction.PublicKey { return w.agreed },
+		NameOf: func(_ auction.Slot, id roster.RelayID) string { return []string{"ann", "bob"}[id] },
+	}
+	return k.CatchUp(t.Context(), time.Now().Add(time.Hour))
+}
+
+func (w *world) Finalized(context.Context) (auction.Hash, auction.Slot, error) {
+	return auction.Hash{byte(len(w.blocks))}, auction.Slot(len(w.blocks) - 1), nil
+}
+
+func (w *world) FinalBlock(_ context.Context, root auction.Hash) (beacon.FinalBlock, error) {
+	if b := w.blocks[root[0]-1]; b.Slot >= w.pruned {
+		return b, nil
+	}
+	return beacon.FinalBlock{}, errors.New("pruned")
+}
+
+func (w *world) BuilderAfter(_ context.Context, _ beacon.BidBlock, key auction.PublicKey) (beacon.Builder, error) {
+	if key != ourKey {
+		return beacon.Builder{Status: beacon.Unknown}, nil
+	}
+	return beacon.Builder{Index: ourIndex, Status: beacon.Active, Deposit: beacon.Deposit{Balance: w.balance}}, nil
+}
+
+func (*world) KeyAt(_ auction.Slot, key auction.PublicKey) auction.PublicKey { return key }
+func (w *world) Pages() ([]auction.Slot, error)                              { return slices.Sorted(maps.Keys(w.pages)), nil }
+func (w *world) Page(first auction.Slot) ([]byte, error)                     { return w.pages[first], nil }
+
+func (w *world) PutPage(_ context.Context, first auction.Slot, page []byte) error {
+	w.pages[first] = page
+	return nil
+}
+
+func (w *world) FirstSale() (auction.Slot, bool, error) {
+	if len(w.rows) == 0 {
+		return 0, false, nil
+	}
+	return w.rows[0].Key.Slot, true, nil
+}
+
+func (w *world) SoldIn(first, end auction.Slot) ([]ledger.Row, error) {
+	return slices.DeleteFunc(slices.Clone(w.rows), func(r ledger.Row) bool { return r.Key.Slot < first || r.Key.Slot >= end }), nil
+}
+
+func (w *world) Credits(_ context.Context, first, end auction.Slot) ([]ledger.Row, []ledger.Credit, error) {
+	rows, err := w.SoldIn(first, end)
+	slices.Reverse(rows)
+	return rows, slices.Repeat([]ledger.Credit{{Payment: &ledger.Payment{FromStake: true}, TakenBy: []roster.RelayID{1}, ServedBy: []roster.RelayID{0, 1}}}, len(rows)), err
+}
+
+func serve(t testing.TB, d Desk) string {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/books", d.ServeExtent)
+	mux.HandleFunc("/books/pages", d.ServePages)
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+type document struct {
+	Rows    []map[string]string
+	Summary struct {
+		Sales       string
+		Spent       string `json:"stake_spent_eth"`
+		Takings     string `json:"takings_eth"`
+		Debts       string `json:"debts_eth"`
+		Deposits    string `json:"deposits_eth"`
+		Differences []Difference
+	}
+}
+
+func (w *world) statement(t *testing.T, r Request) (d document, _ error) {
+	var out strings.Builder
+	r.Admin, r.Format = serve(t, Desk{w.network, w}), tabular.JSON
+	err := Print(t.Context(), r, &out, io.Discard)
+	if out.Len() > 0 {
+		require.NoError(t, json.Unmarshal([]byte(out.String()), &d))
+	}
+	return d, err
+}
+
+func (d document) requireDifferences(t *testing.T, want map[auction.Slot]string) {
+	t.Helper()
+	require.Len(t, d.Summary.Differences, len(want))
+	for _, found := range d.Summary.Differences {
+		require.Contains(t, want, found.Slot, found.What)
+		require.Contains(t, found.What, want[found.Slot])
+	}
+}
+
+func TestAStatementAddsUpAndNamesEachDifference(t *testing.T) {
+	w := newWorld()
+	w.sell(w.extend(10), 10e9+3)
+	w.sell(w.extend(20), 21e9)
+	w.sell(w.extend(30), 30e9)
+	w.extend(40).BuiltOn = auction.Hash{1, 2}
+	w.sell(&beacon.FinalBlock{BidBlock: beacon.BidBlock{Block: stake.Block{Slot: w.extend(0).Slot, Payload: auction.Hash{2}}}}, 50e9)
+	w.extend(0).Deposits, w.balance = []beacon.BuilderDeposit{{Key: ourKey, Amount: 500}, {Key: auction.PublicKey{2}, Amount: 1}}, w.balance+500
+	w.finish(t, 2)
+
+	d, err := w.statement(t, Request{By: "slot"})
+	require.NoError(t, err)
+	require.Len(t, d.Rows, 6)
+	s := d.Summary
+	require.Equal(t, []string{"2", "0.0000001", "0.000000031000000003", "0.00000007", "0.0000005"}, []string{s.Sales, s.Spent, s.Takings, s.Debts, s.Deposits})
+	d.requireDifferences(t, map[auction.Slot]string{2: "another amount", 3: "went on without", 4: "did not deliver", 5: "did not keep"})
+
+	d, err = w.statement(t, Request{By: "member"})
+	require.NoError(t, err)
+	require.Equal(t, []string{nobody, "0.0000005", "ann", "0", "2", "bob", "2"}, []string{
+		d.Rows[0]["member"], d.Rows[0]["deposits_eth"], d.Rows[1]["member"], d.Rows[1]["sales"], d.Rows[1]["served"], d.Rows[2]["member"], d.Rows[2]["sales"],
+	})
+	d, err = w.statement(t, Request{By: "day", From: "2027-01-26", To: "2027-01-26"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"2027-01-26", "0", "0.0000005"}, []string{d.Rows[0]["day"], d.Summary.Spent, d.Summary.Deposits})
+
+	w.rows = w.rows[1:]
+	_, err = w.statement(t, Request{By: "slot"})
+	require.ErrorContains(t, err, "yet to fetch the sale of slot 1")
+}
+
+func TestTheStakeOfABuilderThatWasLeftIsStillWatched(t *testing.T) {
+	w := newWorld()
+	w.finish(t, 1)
+	w.agreed = []auction.PublicKey{{2}}
+	w.finish(t, 2)
+	stolen := w.extend(40).Slot
+	w.finish(t, owedEpochs+3)
+	w.balance = 0
+	w.finish(t, 2)
+	d, err := w.statement(t, Request{By: "builder"})
+	require.NoError(t, err)
+	d.requireDifferences(t, map[auction.Slot]string{stolen: "did not deliver", 44: "0.00000096 ETH has left the stake"})
+}
+
+func TestSlotsThatNoNodeHasAreNamedUntilOneDoes(t *testing.T) {
+	w := newWorld()
+	w.sell(w.extend(10), 10e9)
+	for range 4*epoch - 1 {
+		w.extend(0)
+	}
+	w.pruned = 2*epoch - 1
+	require.ErrorContains(t, w.catchUp(t), "pruned")
+	d, err := w.statement(t, Request{By: "slot"})
+	require.ErrorContains(t, err, "lacks 8 slots")
+	d.requireDifferences(t, map[auction.Slot]string{0: "lack the pages"})
+
+	w.pruned = 0
+	require.NoError(t, w.catchUp(t))
+	d, err = w.statement(t, Request{By: "slot"})
+	require.NoError(t, err)
+	require.Equal(t, "0.00000001", d.Summary.Takings)
+	d.requireDifferences(t, nil)
+}
+
+func FuzzParseRange(f *testing.F) {
+	f.Add("2027-01-26", "99")
+	network := newWorld().network
+	f.Fuzz(func(t *testing.T, from, to string) {
+		if first, end, err := ParseRange(network, from, to); err == nil {
+			require.Less(t, first, end)
+		}
+	})
+}

@@ -1,0 +1,222 @@
+package books
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
+	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/records/ledger"
+)
+
+// Ledger is where the pages and the sales are kept.
+type Ledger interface {
+	Pages() ([]auction.Slot, error)
+	Page(first auction.Slot) ([]byte, error)
+	PutPage(ctx context.Context, first auction.Slot, page []byte) error
+	FirstSale() (auction.Slot, bool, error)
+	SoldIn(first, end auction.Slot) ([]ledger.Row, error)
+	Credits(ctx context.Context, first, end auction.Slot) ([]ledger.Row, []ledger.Credit, error)
+}
+
+// Chain is a relay's beacon nodes.
+type Chain interface {
+	Finalized(context.Context) (auction.Hash, auction.Slot, error)
+	FinalBlock(context.Context, auction.Hash) (beacon.FinalBlock, error)
+	BuilderAfter(context.Context, beacon.BidBlock, auction.PublicKey) (beacon.Builder, error)
+	KeyAt(auction.Slot, auction.PublicKey) auction.PublicKey
+}
+
+// Keeper writes the pages that are missing, newest first.
+type Keeper struct {
+	Network *eth.Network
+	Ledger  Ledger
+	Chain   Chain
+	// HasTurn reports whether this relay is the one to write in a slot. Two at once cost only work.
+	HasTurn func(auction.Slot) bool
+	// Builders returns the keys that the members have agreed on for a slot.
+	Builders func(auction.Slot) []auction.PublicKey
+	NameOf   func(auction.Slot, roster.RelayID) string
+	Logger   *slog.Logger
+}
+
+// Run takes its turns in the middle of a slot, when neither an auction nor a delivery is at its height.
+func (k *Keeper) Run(ctx context.Context) {
+	for slot := k.Network.SlotAt(time.Now()) + 1; wait.Until(ctx, k.Network.Midway(slot)); slot = max(slot, k.Network.SlotAt(time.Now())) + 1 {
+		if !k.HasTurn(slot) {
+			continue
+		}
+		if err := k.CatchUp(ctx, time.Now().Add(k.Network.LengthOf(slot)/4)); err != nil && ctx.Err() == nil {
+			k.Logger.Info("could not bring the books up to date, so the next voter will try", "error", err)
+		}
+	}
+}
+
+// CatchUp begins no page after the deadline, except for its first.
+func (k *Keeper) CatchUp(ctx context.Context, deadline time.Time) error {
+	epoch := auction.Slot(k.Network.SlotsPerEpoch)
+	held, err := k.Ledger.Pages()
+	if err != nil {
+		return err
+	}
+	root, final, err := k.Chain.Finalized(ctx)
+	if err != nil || final < epoch {
+		return err
+	}
+	top := final / epoch * epoch
+	floor, err := begins(k.Ledger, held, top-epoch, epoch)
+	if err != nil {
+		return err
+	}
+	w := &writer{Keeper: k, epoch: epoch, finalRoot: root, top: top}
+	for end := top; end > floor; end -= epoch {
+		if _, has := slices.BinarySearch(held, end-epoch); has {
+			continue
+		} else if err := w.write(ctx, end-epoch, held); err != nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+	return nil
+}
+
+// begins returns the first slot that the books should have.
+func begins(l Ledger, held []auction.Slot, latest, epoch auction.Slot) (auction.Slot, error) {
+	if len(held) > 0 {
+		latest = min(latest, held[0])
+	}
+	first, sold, err := l.FirstSale()
+	if sold {
+		latest = min(latest, first/epoch*epoch)
+	}
+	return latest, err
+}
+
+// writer lasts for one turn.
+type writer struct {
+	*Keeper
+	epoch, top auction.Slot
+	finalRoot  auction.Hash
+}
+
+// write follows parents, and never asks for a slot: a node that has pruned a block would call its slot empty.
+func (w *writer) write(ctx context.Context, first auction.Slot, held []auction.Slot) error {
+	final, err := w.Chain.FinalBlock(ctx, w.finalRoot)
+	if err != nil {
+		return err
+	}
+	page, end := &Page{First: first, ReadAt: final.Slot, Below: Link{Root: final.Parent, BuiltOn: final.BuiltOn}}, first+w.epoch
+	keys := slices.Concat(w.Builders(first), w.Builders(end-1), w.Builders(final.Slot))
+	if end < w.top {
+		above, err := w.read(end)
+		if err != nil {
+			return err
+		}
+		page.Below, keys = above.Below, append(keys, above.keys()...)
+	}
+	// A builder that the members have left stays in the books while it has stake, since a former member may spend that.
+	if at, _ := slices.BinarySearch(held, first); at > 0 {
+		below, err := w.read(held[at-1])
+		if err != nil {
+			return err
+		}
+		keys = append(keys, below.keys()...)
+	}
+	ours, err := w.lookUp(ctx, page, final, keys)
+	if err == nil {
+		err = errors.Join(w.addBlocks(ctx, page, end, ours, keys), w.addParts(ctx, page, end))
+	}
+	if err != nil {
+		return err
+	}
+	return w.Ledger.PutPage(ctx, first, page.encode())
+}
+
+func (w *writer) read(first auction.Slot) (Page, error) {
+	encoded, err := w.Ledger.Page(first)
+	if err != nil {
+		return Page{}, err
+	}
+	return decodePage(encoded)
+}
+
+func (p *Page) keys() (keys []auction.PublicKey) {
+	for _, b := range p.Builders {
+		keys = append(keys, b.Key)
+	}
+	return keys
+}
+
+// lookUp notes the builders' balances, and returns the first slot of each index. The chain gives an index out again.
+func (w *writer) lookUp(ctx context.Context, page *Page, final beacon.FinalBlock, keys []auction.PublicKey) (map[uint64]auction.Slot, error) {
+	since := map[uint64]auction.Slot{}
+	for i, key := range keys {
+		if !w.Network.InGloas(final.Slot) || slices.Contains(keys[:i], key) {
+			continue
+		}
+		b, err := w.Chain.BuilderAfter(ctx, final.BidBlock, key)
+		isLeft := errors.Is(err, beacon.ErrNoPQBuilder) && !slices.Contains(w.Builders(page.First), key)
+		if isLeft || errors.Is(err, beacon.ErrPQAbsent) || err == nil && b.Status == beacon.Unknown {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if since[b.Index] = auction.Slot(b.Epoch) * w.epoch; b.Balance > 0 {
+			page.Builders = append(page.Builders, Builder{key, b.Balance})
+		}
+	}
+	return since, nil
+}
+
+func (w *writer) addBlocks(ctx context.Context, page *Page, end auction.Slot, ours map[uint64]auction.Slot, keys []auction.PublicKey) error {
+	for page.Below.Root != (auction.Hash{}) {
+		b, err := w.Chain.FinalBlock(ctx, page.Below.Root)
+		if err != nil {
+			return err
+		} else if b.Slot < page.First {
+			break
+		}
+		inGloas := w.Network.InGloas(b.Slot)
+		entry := Block{Slot: b.Slot, Payload: b.AsSold().Payload, Missed: inGloas && page.Below.BuiltOn != b.Payload}
+		if since, known := ours[b.Builder]; inGloas && known && b.Slot >= since {
+			entry.Ours, entry.Bid = true, b.Value
+		}
+		for _, d := range b.Deposits {
+			if slices.ContainsFunc(keys, func(key auction.PublicKey) bool { return w.Chain.KeyAt(b.Slot, key) == d.Key }) {
+				entry.Deposit += d.Amount
+			}
+		}
+		if page.Below = (Link{Root: b.Parent, BuiltOn: b.BuiltOn}); b.Slot < end {
+			page.Blocks = append(page.Blocks, entry)
+		}
+	}
+	slices.Reverse(page.Blocks)
+	return nil
+}
+
+func (w *writer) addParts(ctx context.Context, page *Page, end auction.Slot) error {
+	rows, credits, err := w.Ledger.Credits(ctx, page.First, end)
+	for i, row := range slices.Backward(rows) {
+		places := func(relays []roster.RelayID) (places []int) {
+			for _, id := range relays {
+				name := w.NameOf(row.Key.Slot, id)
+				if !slices.Contains(page.Relays, name) {
+					page.Relays = append(page.Relays, name)
+				}
+				places = append(places, slices.Index(page.Relays, name))
+			}
+			return places
+		}
+		part := Part{Slot: row.Key.Slot, Payload: row.Rank.BlockHash, TakenBy: places(credits[i].TakenBy), ServedBy: places(credits[i].ServedBy)}
+		if paid := credits[i].Payment; paid != nil {
+			part.FromStake = &paid.FromStake
+		}
+		page.Parts = append(page.Parts, part)
+	}
+	return err
+}

@@ -1,0 +1,27 @@
+# The books
+
+## The problem
+
+A treasurer had one line: balance, owed and total takings. A statement must be checked against the chain, and a year must take under a minute. A year is 2.6 million blocks.
+
+| Option | Verdict |
+|---|---|
+| The command reads each block from a beacon node | Not built. At a millisecond a block a year takes 44 minutes, and most nodes keep only five months |
+| The command keeps a cache on the treasurer's machine | Not built. Its first run is as slow, and who took and served a bid has expired by then |
+| A table of its own | Not built. The slots' records are already replicated, refilled and backed up |
+| **A page for each final epoch, among the slots' records** | Chosen |
+
+A page has the chain's side, and the delivered rows are joined to it when a statement is made. A row that comes late, as after an outage, then mends its own difference.
+Pages are made by following parents from the finalized block. A request by slot cannot tell an empty slot from a pruned block.
+
+Old states are not kept by most nodes, so a balance is read only at the finalized block of the moment. The chain's queues of builders' payments are not read, so the check of balances has four epochs of bids as slack.
+The wallet's balance is not checked. That needs an execution node with old states, and a refill in the same block would hide a payment.
+
+## The audit
+
+A relay recorded only the first time that it gave out a header. Anyone may ask for headers, so a relay could have served a stale bid to the proposer and passed. It now records the last time too, and the audit judges by that.
+The first idea for finding a pool's slots was past epochs' duties. Nodes need an old state for those, so the audit reads blocks' headers, and asks the relay only about empty slots.
+
+## Not tested
+
+No real beacon node was run. Before Gloas the scripted chain's blocks do not carry the hash of what was sold, so a devnet's statement calls those sales orphaned.
