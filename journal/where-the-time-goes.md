@@ -132,3 +132,7 @@ v0.6.1 refused 27, 7 and 0%, and broke P5's rules in two. Neither sold its short
 In the third set, one run of v0.6.1 broke P5's 200 ms. In the fourth, 629834f8's first run had three slots and debug logs, waited 50 s, took 216 / 689, and had one violation. Its rule was not printed.
 
 686d9122 is from before that change, and had the calmest host. It was not alternated with the later builds, so what the change costs calm traffic on running relays is not known.
+
+## The third question for separate machines
+
+Roles now go to the voters whose timers are least late. The simulator says that this helps on starved hosts, but its starvation is a model. Does it help on forty real machines, and what is last there now?
