@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/heap"
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -21,6 +22,7 @@ const diskPoll = 250 * time.Millisecond
 // persist and lookUp each carry out an effect, and give the node the outcome.
 
 func (r *Relay) persist(job replication.Persist) {
+	heap.GrowStack()
 	// The entry relay's list may be behind, but every quorum has a voter that knows of a confirmed ban.
 	if r.builders.Standing(job.Bid.Rank.Builder).Banned() || r.isOfAnotherFork(job.Bid) {
 		r.driver.step(node.Persisted{Persist: job})

@@ -54,8 +54,17 @@ func (s *span) doubt(of Voters) {
 	s.doubts = append(slices.Clip(s.doubts), message.Doubt{From: s.until, Of: of})
 }
 
-func shifted(doubts []message.Doubt, by message.Milli) []message.Doubt {
-	doubts = slices.Clone(doubts)
+// shifter gives the doubts of many words one allocation.
+type shifter struct{ room []message.Doubt }
+
+func (s *shifter) shifted(doubts []message.Doubt, by message.Milli) []message.Doubt {
+	if len(doubts) == 0 {
+		return nil
+	}
+	if len(s.room) < len(doubts) {
+		s.room = make([]message.Doubt, 16*min(len(doubts), 2)+len(doubts))
+	}
+	doubts, s.room = slices.Clip(append(s.room[:0], doubts...)), s.room[len(doubts):]
 	for i := range doubts {
 		doubts[i].From += by
 	}

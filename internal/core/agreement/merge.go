@@ -3,6 +3,7 @@ package agreement
 import (
 	"bytes"
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -12,6 +13,9 @@ import (
 )
 
 // A word travels whole, so of two from one voter the one that reaches further replaces the other.
+
+// usualBids is how many an auction's echoes name in a burst.
+const usualBids = 12
 
 // Echo is the bid, or nil, that a voter names in an auction from a moment on.
 type Echo struct {
@@ -56,13 +60,14 @@ func (w *Words) Last(voter roster.RelayID, key auction.Key) *auction.Bid {
 // Describe returns some voters' words for a peer. Times are counted from a moment, which should be about now.
 func (w *Words) Describe(voters Voters, at message.Milli) message.Words {
 	m := message.Words{At: at}
+	var doubts shifter
 	for seat, s := range w.spans {
 		if s.given && voters&(1<<seat) != 0 {
 			if m.Voters == 0 {
-				m.Oldest = s.oldest
+				m.Oldest, m.Spans = s.oldest, make([]message.Span, 0, min(bits.OnesCount64(voters), len(w.spans)))
 			}
 			m.Voters |= 1 << seat
-			m.Spans = append(m.Spans, message.Span{Since: s.since - at, Until: s.until - at, Oldest: s.oldest - m.Oldest, Doubts: shifted(s.doubts, -at)})
+			m.Spans = append(m.Spans, message.Span{Since: s.since - at, Until: s.until - at, Oldest: s.oldest - m.Oldest, Doubts: doubts.shifted(s.doubts, -at)})
 		}
 	}
 	for _, a := range w.auctions {
@@ -71,6 +76,9 @@ func (w *Words) Describe(voters Voters, at message.Milli) message.Words {
 			if e.voters&voters == 0 {
 				continue
 			}
+			if told.Bids == nil {
+				told.Bids, told.Echoes = make([]message.BidName, 0, min(len(a.list), usualBids)), make([]message.Echo, 0, len(a.list))
+			}
 			bid := slices.Index(told.Bids, e.name)
 			if bid < 0 {
 				bid, told.Bids = len(told.Bids), append(told.Bids, e.name)
@@ -78,7 +86,7 @@ func (w *Words) Describe(voters Voters, at message.Milli) message.Words {
 			told.Echoes = append(told.Echoes, message.Echo{Bid: bid, From: e.from - at, Voters: e.voters & voters})
 		}
 		if told.Bids != nil {
-			m.Auctions = append(m.Auctions, told)
+			m.Auctions = append(slices.Grow(m.Auctions, len(w.auctions)-len(m.Auctions)), told)
 		}
 	}
 	return m
@@ -89,7 +97,7 @@ func (w *Words) Merge(m *message.Words, self roster.RelayID, limit message.Milli
 	if !m.IsSound() {
 		return w
 	}
-	next, newer, spans := w, Voters(0), m.Spans
+	next, newer, spans, doubts := w, Voters(0), m.Spans, shifter{}
 	for seat, held := range w.spans {
 		if m.Voters&(1<<seat) == 0 {
 			continue
@@ -100,7 +108,7 @@ func (w *Words) Merge(m *message.Words, self roster.RelayID, limit message.Milli
 			if newer == 0 {
 				next = w.clone()
 			}
-			news.doubts = shifted(told.Doubts, m.At)
+			news.doubts = doubts.shifted(told.Doubts, m.At)
 			next.spans[seat], newer = news, newer|1<<seat
 		}
 	}
@@ -108,8 +116,9 @@ func (w *Words) Merge(m *message.Words, self roster.RelayID, limit message.Milli
 		return w
 	}
 	next.silence(newer)
+	var room [32]echo
 	for _, a := range m.Auctions {
-		list := make([]echo, 0, len(a.Echoes))
+		list := room[:0]
 		for _, e := range a.Echoes {
 			if name := a.Bids[e.Bid]; e.Voters&newer != 0 {
 				bid := nothing

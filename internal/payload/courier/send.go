@@ -174,9 +174,7 @@ func (c *Courier) copies(head Message, chunk Chunk, branches []placement.Placeme
 			copies = append(copies, &m)
 		}
 	}
-	for _, r := range records {
-		r.noteAt(chunk.Reaches, head.Urgency)
-	}
+	noteAt(chunk.Reaches, head.Urgency, records...)
 	return copies
 }
 

@@ -75,15 +75,24 @@ func (r *record) isAt(relays []roster.RelayID, urgency transport.Urgency) bool {
 	})
 }
 
-func (r *record) noteAt(relays []roster.RelayID, urgency transport.Urgency) {
-	list := &r.at
-	if urgency == transport.Background {
-		list = &r.eventuallyAt
-	}
-	if len(*list) == 0 {
-		*list = relays
-	} else if !r.isAt(relays, urgency) {
-		*list = slices.Compact(slices.Sorted(slices.Values(slices.Concat(*list, relays))))
+// noteAt adds relays to records' lists. Neighbours mostly have the same, and then go on sharing one.
+func noteAt(relays []roster.RelayID, urgency transport.Urgency, records ...*record) {
+	var before, after []roster.RelayID
+	for _, r := range records {
+		list := &r.at
+		if urgency == transport.Background {
+			list = &r.eventuallyAt
+		}
+		if len(*list) == 0 {
+			*list = relays
+		} else if !r.isAt(relays, urgency) {
+			if !slices.Equal(*list, before) {
+				before, after = *list, slices.Concat(*list, relays)
+				slices.Sort(after)
+				after = slices.Compact(after)
+			}
+			*list = after
+		}
 	}
 }
 
@@ -281,7 +290,7 @@ func (t *Table) Placed(slot auction.Slot, relays []roster.RelayID, names ...auct
 	defer t.trim()
 	for _, name := range names {
 		r := t.ensure(slot, KeyOf(name))
-		r.noteAt(relays, transport.Normal)
+		noteAt(relays, transport.Normal, r)
 		r.counted = true
 	}
 }

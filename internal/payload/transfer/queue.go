@@ -3,6 +3,8 @@ package transfer
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/tollgate-relay/tollgate/internal/base/heap"
 )
 
 // queue runs jobs in order, on a goroutine that exists only while there are some.
@@ -28,6 +30,7 @@ func (q *queue) push(job func()) {
 	if !q.running {
 		q.running = true
 		q.worker.Go(func() {
+			heap.GrowStack()
 			for job := q.next(); job != nil; job = q.next() {
 				job()
 			}

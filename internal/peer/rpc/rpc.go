@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
+	"github.com/tollgate-relay/tollgate/internal/base/heap"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
@@ -210,6 +211,7 @@ func (e *Endpoint) admit(call callID, request message) {
 }
 
 func (e *Endpoint) serve(call callID, handler Handler, request message) {
+	heap.GrowStack()
 	ctx, cancel := context.WithTimeout(context.Background(), min(request.Timeout, maxHandlerTime))
 	defer cancel()
 	body, err := handler(ctx, call.peer, request.body)

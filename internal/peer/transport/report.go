@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
+	"github.com/tollgate-relay/tollgate/internal/base/heap"
 	"github.com/tollgate-relay/tollgate/internal/peer/udp"
 )
 
@@ -128,7 +129,10 @@ func (t *Transport) oweReport(a *arrival, h shardHeader, progress progress) {
 // scheduleReport starts the wait for a ride. The caller holds p.mu.
 func (t *Transport) scheduleReport(p *peer, r *reporter) {
 	if r.owed = true; r.timer == nil {
-		r.timer = time.AfterFunc(reportDelay, func() { t.Gather(func() { t.reportNow(p, r) }) })
+		r.timer = time.AfterFunc(reportDelay, func() {
+			heap.GrowStack()
+			t.Gather(func() { t.reportNow(p, r) })
+		})
 	} else {
 		r.timer.Reset(reportDelay)
 	}

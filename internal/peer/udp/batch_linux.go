@@ -1,7 +1,6 @@
 package udp
 
 import (
-	"cmp"
 	"encoding/binary"
 	"net"
 	"os"
@@ -23,6 +22,11 @@ type batchConn struct {
 	filled int
 	// unwatched is set for a socket that Go's poller does not know.
 	unwatched bool
+
+	// The system call under way and its outcome are kept here, so that a call allocates no closure.
+	try         func(fd uintptr) (done bool)
+	trap, count uintptr
+	errno       syscall.Errno
 }
 
 // batchHeader is the kernel's struct mmsghdr.
@@ -104,16 +108,18 @@ func (c *batchConn) describe(messages []ipv4.Message) {
 }
 
 func (c *batchConn) call(whenReady func(func(fd uintptr) bool) error, trap uintptr) (int, error) {
-	var count uintptr
-	var errno syscall.Errno
-	err := whenReady(func(fd uintptr) (done bool) {
-		count, _, errno = unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&c.headers[0])), uintptr(len(c.headers)), unix.MSG_DONTWAIT, 0, 0) //nolint:gosec // for the kernel
-		return errno != unix.EAGAIN
-	})
-	if err != nil || errno != 0 {
-		return 0, cmp.Or(err, os.NewSyscallError("mmsg", errno))
+	if c.trap = trap; c.try == nil {
+		c.try = func(fd uintptr) (done bool) {
+			c.count, _, c.errno = unix.RawSyscall6(c.trap, fd, uintptr(unsafe.Pointer(&c.headers[0])), uintptr(len(c.headers)), unix.MSG_DONTWAIT, 0, 0) //nolint:gosec // for the kernel
+			return c.errno != unix.EAGAIN
+		}
 	}
-	return int(count), nil
+	if err := whenReady(c.try); err != nil {
+		return 0, err
+	} else if c.errno != 0 {
+		return 0, os.NewSyscallError("mmsg", c.errno)
+	}
+	return int(c.count), nil
 }
 
 // socketAddress is the kernel's sockaddr_in or sockaddr_in6. Both begin with a family and a port.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/heap"
 )
 
 var errTooFew = errors.New("too few peers to ask")
@@ -27,6 +29,7 @@ func Call[T comparable, R any](
 	for _, target := range targets {
 		possible[target] = true
 		go func() {
+			heap.GrowStack()
 			reply, err := call(target)
 			outcomes <- outcome{target, reply, err}
 		}()
