@@ -29,9 +29,6 @@ const (
 // ErrNoPQBuilder says that a builder cannot be looked up.
 var ErrNoPQBuilder = errors.New("from Izar on a builder is known by its post-quantum key, and this one's is not at hand")
 
-// ErrPQAbsent says that the key at hand is not on the chain.
-var ErrPQAbsent = errors.New("the chain has no builder with the post-quantum key that this relay holds")
-
 // Builder is an entry in the beacon state's list of builders.
 type Builder struct {
 	Index   uint64 `json:"index,string"`
@@ -102,7 +99,7 @@ func (c *Client) BuilderAfter(ctx context.Context, block BidBlock, key auction.P
 	})
 	// Only this relay's file says that the key is the builder's, so its absence says nothing that another relay could go by.
 	if err == nil && found.Status == Unknown && c.network.InIzar(block.Slot) {
-		err = ErrPQAbsent
+		err = fmt.Errorf("%w: the chain has no builder with the key that this relay holds", ErrNoPQBuilder)
 	}
 	return found, err
 }

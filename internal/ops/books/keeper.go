@@ -161,7 +161,7 @@ func (w *writer) lookUp(ctx context.Context, page *Page, final beacon.FinalBlock
 		}
 		b, err := w.Chain.BuilderAfter(ctx, final.BidBlock, key)
 		isLeft := errors.Is(err, beacon.ErrNoPQBuilder) && !slices.Contains(w.Builders(page.First), key)
-		if isLeft || errors.Is(err, beacon.ErrPQAbsent) || err == nil && b.Status == beacon.Unknown {
+		if isLeft || err == nil && b.Status == beacon.Unknown {
 			continue
 		} else if err != nil {
 			return nil, err
