@@ -1057,3 +1057,7 @@ A node had shown the block before the faults began. Their block now takes 700 ms
 - `requireDashboardWorks` spares the stake's five metrics on a network with no stake. `TestACoopCrossesTheForkWithNoRestartAndRefillsItsStake` runs it on one that has.
 - The tests of `ops/onchain` give a relay its keys through `Hold` and `SignWith`. The branch in `core/stake`'s tests marks an earlier builder's sales as `Former`. Tests that matched `builder_pq_key_file` in a message match its new words.
 - `deploy/alerts_test.yml` counts two more alerts. `TollgateRefusing` is silent while the builder's deposit is pending.
+
+## A pause is no queue (awaits a second reader)
+
+`TestAStallOnAQuietPathDoesNotCutItToTheLittleThatWasSent` now has two late reports, 25 ms apart, since one alone no longer cuts the rate. Its assertion is the same.

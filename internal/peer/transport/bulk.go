@@ -131,7 +131,11 @@ func (b *bulkSender) onReport(p *peer, r *report, now time.Time) {
 		b.wake.Raise()
 	}
 	q.unanswered = time.Time{}
-	q.path.observe(r.Tally, roundTrip, now, b.ceiling)
+	before := q.path.last
+	if q.path.observe(r.Tally, roundTrip, now, b.ceiling); q.path.cutAt.Equal(now) {
+		b.t.log.Debug("sending more slowly", "peer", p.ID, "mbit", int(q.path.cutRate*8/1e6), "round_trip", roundTrip,
+			"packets", r.Tally.Sent-before.Sent, "arrived", r.Tally.Received-before.Received)
+	}
 	arrived := func(x *transfer) bool { return slices.Contains(r.Done, x.id) }
 	b.settleSizes(p, arrived)
 	b.t.counters.bulkDelivered.Add(q.remove(arrived))
@@ -139,6 +143,7 @@ func (b *bulkSender) onReport(p *peer, r *report, now time.Time) {
 		if x.repair(r, now) {
 			if x.channel != probeChannel {
 				b.t.counters.bulkRepairs.Add(1)
+				b.t.log.Debug("sending again", "peer", p.ID, "packets", x.lacking)
 			}
 			b.wake.Raise()
 		}

@@ -22,6 +22,8 @@ const (
 	heavyLoss    = 0.4
 	climbingLoss = 0.1
 	backOff      = 0.85
+	// A long queue counts once it has stood for this long. A pause at either end makes a few reports late, which then come together.
+	standing = 5 * reportDelay / 2
 	// After a cut the rate doubles in this time, and ever faster after that.
 	recoveryTime = 1500 * time.Millisecond
 
@@ -40,7 +42,8 @@ type path struct {
 	doubtful  float64       // probes of a size that have not been confirmed, whose loss says nothing of the link
 	last      tally         // where the next sample starts
 	tallied   bool
-	delivery  float64 // bytes a second, when packets last kept coming
+	delivery  float64   // bytes a second, when packets last kept coming
+	queuedAt  time.Time // since when every report has shown a long queue, or zero
 	cutRate   float64
 	cutAt     time.Time
 	mtu       mtu
@@ -92,6 +95,11 @@ func (p *path) observe(t tally, roundTrip time.Duration, now time.Time, ceiling 
 	if p.baseTrip == 0 || roundTrip < p.baseTrip {
 		p.baseTrip = roundTrip
 	}
+	if roundTrip-p.baseTrip <= longQueue {
+		p.queuedAt = time.Time{}
+	} else if p.queuedAt.IsZero() {
+		p.queuedAt = now
+	}
 	if int32(t.Sent-p.last.Sent) < minSample {
 		return
 	}
@@ -105,7 +113,7 @@ func (p *path) observe(t tally, roundTrip time.Duration, now time.Time, ceiling 
 	inRuns = min(inRuns, lost)
 	// While the rate climbs past what a link has shown it can carry, new loss is put down to the climb.
 	climbing := now.Sub(p.cutAt) > recoveryTime/3 && p.rate(now, ceiling) < ceiling
-	if p.congested(lost, sent, roundTrip-p.baseTrip, climbing) {
+	if !p.queuedAt.IsZero() && now.Sub(p.queuedAt) >= standing || p.congested(lost, sent, roundTrip-p.baseTrip, climbing) {
 		p.cut(now, ceiling)
 	} else if !climbing {
 		p.countLoss(max(lost-inBursts, 0), max(sent-inBursts, 0))
@@ -114,9 +122,6 @@ func (p *path) observe(t tally, roundTrip time.Duration, now time.Time, ceiling 
 }
 
 func (p *path) congested(lost, sent float64, queue time.Duration, climbing bool) bool {
-	if queue > longQueue {
-		return true
-	}
 	share := lost / sent
 	return p.surprising(lost, sent) && (queue > shortQueue || share > heavyLoss || climbing && share > p.loss()+climbingLoss)
 }

@@ -114,6 +114,9 @@ func TestAStallOnAQuietPathDoesNotCutItToTheLittleThatWasSent(t *testing.T) {
 	}
 	m.count(300, shardHeader{kind: frameProbe}, 0, now)
 	p.observe(m.tally, time.Second, now, testCeiling)
+	now = now.Add(standing)
+	m.count(400, shardHeader{kind: frameProbe}, 0, now)
+	p.observe(m.tally, time.Second, now, testCeiling)
 	require.InEpsilon(t, backOff*testCeiling, p.rate(now, testCeiling), 0.1)
 }
 
@@ -144,4 +147,18 @@ func TestAQuietPeerIsTakenToLoseWhatItsRegionDoes(t *testing.T) {
 		require.InDelta(t, farLossPrior/4, w.ends[0].peer(2).inboundLoss(), 0.001)
 		require.InDelta(t, farLossPrior, w.ends[0].peer(3).inboundLoss(), 0.001)
 	})
+}
+
+// The reports of a relay that wakes, or those that it reads as it wakes, all come together.
+func TestAPauseAtEitherEndIsNoQueue(t *testing.T) {
+	p, now := newPath(true), time.Unix(1, 0)
+	var total tally
+	for _, late := range []time.Duration{0, 0, 150, 140, 130, 0, 0, 200, 0} {
+		if late == 0 {
+			now = now.Add(reportDelay)
+		}
+		total.Sent, total.Received, total.Bytes, total.Busy = total.Sent+50, total.Received+50, total.Bytes+64_000, total.Busy+20_000
+		p.observe(total, (70+late)*time.Millisecond, now, testCeiling)
+	}
+	require.InEpsilon(t, testCeiling, p.rate(now, testCeiling), 0.01)
 }
