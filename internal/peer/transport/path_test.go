@@ -153,12 +153,12 @@ func TestAQuietPeerIsTakenToLoseWhatItsRegionDoes(t *testing.T) {
 func TestAPauseAtEitherEndIsNoQueue(t *testing.T) {
 	p, now := newPath(true), time.Unix(1, 0)
 	var total tally
-	for _, late := range []time.Duration{0, 0, 150, 140, 130, 0, 0, 200, 0} {
+	for _, late := range []int{0, 0, 150, 140, 130, 0, 0, 200, 0} {
 		if late == 0 {
 			now = now.Add(reportDelay)
 		}
 		total.Sent, total.Received, total.Bytes, total.Busy = total.Sent+50, total.Received+50, total.Bytes+64_000, total.Busy+20_000
-		p.observe(total, (70+late)*time.Millisecond, now, testCeiling)
+		p.observe(total, time.Duration(70+late)*time.Millisecond, now, testCeiling)
 	}
 	require.InEpsilon(t, testCeiling, p.rate(now, testCeiling), 0.01)
 }
