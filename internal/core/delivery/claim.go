@@ -139,6 +139,7 @@ func (d *Deliverer) MergeClaim(news message.Claimed) {
 		return
 	}
 	c := d.editClaim(turn{news.Slot, news.Proposer})
+	before := *c
 	c.contested, c.cleared = c.contested || news.Contested, c.cleared || news.Cleared
 	c.addSuspects(news.Suspects)
 	for _, root := range news.Imported {
@@ -157,6 +158,9 @@ func (d *Deliverer) MergeClaim(news message.Claimed) {
 		}
 	}
 	d.addSales(c, news.Sales...)
+	if len(c.roots) != len(before.roots) || c.published != before.published {
+		d.node.TellFollowers(new(d.describeClaim(turn{news.Slot, news.Proposer}))) // they stand by only so long for it
+	}
 	d.postFindings(turn{news.Slot, news.Proposer})
 }
 

@@ -36,6 +36,7 @@ type Node interface {
 	FeedConnected() bool
 	// FeedVouches reports whether such a node could show that another relay's block is public.
 	FeedVouches() bool
+	TellFollowers(message.Message)
 }
 
 // Deliverer is one relay's part in delivery: for its own clients, and as its peers' voter, holder and publisher.

@@ -38,13 +38,14 @@ func guessOf(wei byte, root auction.Hash) Delivered {
 // soundNode may always vote.
 type soundNode struct{}
 
-func (soundNode) Vote(auction.Slot) bool      { return true }
-func (soundNode) Vouches(auction.Slot) bool   { return true }
-func (soundNode) Witnessed(auction.Slot) bool { return true }
-func (soundNode) Inherited(auction.Slot) bool { return false }
-func (soundNode) Fenced(auction.Slot) bool    { return false }
-func (soundNode) FeedVouches() bool           { return true }
-func (soundNode) FeedConnected() bool         { return true }
+func (soundNode) Vote(auction.Slot) bool        { return true }
+func (soundNode) Vouches(auction.Slot) bool     { return true }
+func (soundNode) Witnessed(auction.Slot) bool   { return true }
+func (soundNode) Inherited(auction.Slot) bool   { return false }
+func (soundNode) Fenced(auction.Slot) bool      { return false }
+func (soundNode) TellFollowers(message.Message) {}
+func (soundNode) FeedVouches() bool             { return true }
+func (soundNode) FeedConnected() bool           { return true }
 
 // bench is one follower as its slot starts. The test plays every other relay.
 type bench struct {

@@ -49,11 +49,11 @@ func (g *Gossip) newPull(depth register.Depth, heard lanesHeard) *message.Pull {
 // OnPull replies with every register's top step that the asker lacks, whatever
 // this relay thinks of its parent: the asker may know of a reorg back.
 func (g *Gossip) OnPull(from host.Route, pull *message.Pull) {
-	g.subscribe(from)
 	for _, known := range pull.Auctions {
 		g.mergeNamed(known.Register.Steps...) // not in reply, which a merge may call
 	}
 	switch {
+	case g.subscribe(from, pull):
 	case pull.Patient && g.voter != nil && g.voter.hold(from, pull):
 	case pull.Wants != nil && !pull.Patient:
 		g.awaitProof(from, pull)
@@ -72,6 +72,9 @@ func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
 	state.Held, state.Progress.Words = held, g.Visibility.Tell(agreement.Everyone)
 	if !asker.Voter {
 		state.TimeDoubt, state.Links = g.clock.Doubt(), g.host.Peers.Links()
+	}
+	if !asker.Voter && pull.Patient {
+		namePushed(pull, state)
 	}
 	for _, step := range g.lacked(pull) {
 		state.Lacked = append(state.Lacked, step.ID)
@@ -187,14 +190,16 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 	unknown := g.mergeNamed(state.Named...)
 	g.Visibility.Absorb(&state.Progress.Words)
 	if unknown {
-		h.Send(from, g.pullOf(from.Peer, register.AllSteps)) // its Valid was lost
+		h.Send(from, g.pullOf(from.Peer, register.AllSteps)) // its Valid or its push was lost
 	}
 	g.supply(from, state.Lacked)
-	if complete {
+	switch {
+	case unknown && g.follower != nil: // it is given even a top step by name
+	case complete:
 		g.tips.AdoptAges(state.TipAges, state.WrittenAfter())
 		g.freshness.Adopt(state.Freshness, state.WrittenAfter())
 		g.freshness.Replied(from.Peer, freshness.Mark{From: max(state.VouchesFrom, state.Notices.From), At: state.WrittenAfter(), VisibleBy: g.visibleBy(register.TopStep)})
-	} else {
+	default:
 		g.freshness.AdoptForBids(state.Freshness, state.WrittenAfter())
 	}
 	g.reckonInformed()
@@ -204,6 +209,7 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 	} else {
 		g.follower.heard(from, state)
 	}
+	g.feed()
 }
 
 // sample gives the clock a peer's reading, if the exchange can have taken as long each way. A detour

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
@@ -11,22 +12,25 @@ import (
 )
 
 const (
-	// upstreamSilence is when a follower looks for another upstream.
+	// paths is how many fresh sources a follower keeps, so that no one relay's stall delays it.
+	paths = 2
+	// upstreamSilence is when a follower stops counting on a source.
 	upstreamSilence = 100 * time.Millisecond
 	// subscription is how long after its last pull a follower is pushed to.
 	subscription = 2 * upstreamSilence
-	// eagerSearch is how long a follower that has lost its source may look for one at every poll.
+	// eagerSearch is how long a follower that has lost its sources may look for one at every poll.
 	eagerSearch = MaxStaleness
 	// searchers is how many of a region's followers otherwise look at any one poll.
 	searchers = 24
 )
 
-// follower pulls from its upstream, and turns to a stand-in while that is silent or stale.
+// follower pulls from its first sources that are fresh, and turns to a stand-in while none is.
 type follower struct {
 	*Gossip
-	nextPoll          time.Duration
-	upstream, standIn source
-	searches          int
+	sources  []source
+	standIn  source
+	nextPoll time.Duration
+	searches int
 }
 
 // source is a relay that a follower pulls from.
@@ -34,27 +38,52 @@ type source struct {
 	id roster.RelayID
 	// heardAt is when it last replied, and freshAt when it was also fresh.
 	heardAt, freshAt time.Duration
+	pulledAt         time.Duration
 }
 
 func newFollower(g *Gossip) *follower {
 	h := g.host
-	return &follower{
-		Gossip: g, nextPoll: h.Now, standIn: source{freshAt: freshness.Never},
-		upstream: source{id: peers.Upstream(h.Roster, h.Self), heardAt: h.Now, freshAt: h.Now},
+	f := &follower{Gossip: g, nextPoll: h.Now, standIn: source{freshAt: freshness.Never}}
+	for _, id := range peers.Sources(h.Roster, h.Self) {
+		f.sources = append(f.sources, source{id: id, heardAt: h.Now, freshAt: h.Now, pulledAt: freshness.Never})
 	}
+	return f
+}
+
+// inUse returns as many of the sources as it takes to have enough that are fresh.
+func (f *follower) inUse() []source {
+	fresh := 0
+	for i, s := range f.sources {
+		if f.host.Now-s.freshAt <= upstreamSilence {
+			if fresh++; fresh == paths {
+				return f.sources[:i+1]
+			}
+		}
+	}
+	return f.sources
+}
+
+// latest returns when any source last replied, and when any was last fresh.
+func (f *follower) latest() (heardAt, freshAt time.Duration) {
+	heardAt, freshAt = freshness.Never, freshness.Never
+	for _, s := range f.sources {
+		heardAt, freshAt = max(heardAt, s.heardAt), max(freshAt, s.freshAt)
+	}
+	return heardAt, freshAt
 }
 
 func (f *follower) tick() {
 	h := f.host
-	if !h.Due(f.nextPoll) {
+	f.shareHops()
+	for i, s := range f.inUse() {
+		if h.Due(s.pulledAt + f.feedOverdue()) {
+			f.awaitFeed(&f.sources[i])
+		}
+	}
+	if _, freshAt := f.latest(); !h.Due(freshAt+upstreamSilence) || !h.Due(f.nextPoll) {
 		return
 	}
 	f.nextPoll = h.After(pollInterval)
-	f.shareHops()
-	f.pull(host.Direct(f.upstream.id))
-	if h.Now-f.upstream.freshAt <= upstreamSilence {
-		return
-	}
 	if f.hasStandIn() {
 		f.pull(host.Direct(f.standIn.id))
 	}
@@ -62,6 +91,16 @@ func (f *follower) tick() {
 		f.pull(host.Direct(f.anyOf(f.votersUp(h.Self.Region))))
 		f.pull(host.Direct(f.anyOf(f.votersUp(f.otherRegion()))))
 	}
+}
+
+func (f *follower) feedOverdue() time.Duration { return f.calmRound() + host.LateTimer }
+
+// awaitFeed leaves a pull at a source. It replaces the last, so a source that wakes from a stall answers each follower once.
+func (f *follower) awaitFeed(s *source) {
+	pull := f.pullOf(s.id, f.depthFor(s.id))
+	pull.Patient, s.pulledAt = true, f.host.Now
+	f.host.SendExactly(host.Direct(s.id), pull)
+	f.host.After(f.feedOverdue())
 }
 
 // otherRegion returns each other region in turn. Draws could miss all that are up for long enough to go stale.
@@ -73,12 +112,12 @@ func (f *follower) otherRegion() roster.Region {
 
 // maySearch rations the search for a stand-in. When the voters are overloaded every follower
 // goes stale at once, and a searching crowd would keep them so. Only those that cannot leave
-// it to their upstream are eager, and only while they can still serve.
+// it to their sources are eager, and only while they can still serve.
 func (f *follower) maySearch() bool {
 	h := f.host
-	upstream, _ := h.Roster.Member(f.upstream.id)
-	onItsOwn := upstream.Voter || h.Now-f.upstream.heardAt > upstreamSilence
-	eager := onItsOwn && h.Now-max(f.upstream.freshAt, f.standIn.freshAt) <= eagerSearch
+	heardAt, freshAt := f.latest()
+	onItsOwn := h.Roster.Votes(f.sources[0].id) || h.Now-heardAt >= upstreamSilence
+	eager := onItsOwn && h.Now-max(freshAt, f.standIn.freshAt) <= eagerSearch
 	return eager || h.Random.IntN(len(h.Roster.Followers(h.Self.Region))) < searchers
 }
 
@@ -86,7 +125,7 @@ func (f *follower) hasStandIn() bool {
 	return f.host.Now-f.standIn.freshAt <= upstreamSilence+f.host.RoundTripTo(f.standIn.id)
 }
 
-// heard keeps the nearest relay that has given a fresh reply as the stand-in.
+// heard follows a source's reply with the next pull. It keeps the nearest other relay that has given a fresh one as the stand-in.
 func (f *follower) heard(from host.Route, state *message.State) {
 	h, peer := f.host, from.Peer
 	f.sample(from, state, state.Network)
@@ -94,13 +133,19 @@ func (f *follower) heard(from host.Route, state *message.State) {
 	if h.Now-state.Asked.At >= goingStale {
 		return // a reply that sat in a queue says nothing of its sender now
 	}
-	replied := source{id: peer, heardAt: h.Now, freshAt: h.Now}
-	switch fresh := f.freshness.Within(state.Freshness, f.SlotToServe(), goingStale); {
-	case peer == f.upstream.id && fresh:
-		f.upstream = replied
-	case peer == f.upstream.id:
-		f.upstream.heardAt = h.Now
-	case fresh && (peer == f.standIn.id || !f.hasStandIn() || h.RoundTripTo(peer) < h.RoundTripTo(f.standIn.id)):
-		f.standIn = replied
+	fresh := f.freshness.Within(state.Freshness, f.SlotToServe(), goingStale)
+	at := slices.IndexFunc(f.sources, func(s source) bool { return s.id == peer })
+	if at < 0 {
+		if fresh && (peer == f.standIn.id || !f.hasStandIn() || h.RoundTripTo(peer) < h.RoundTripTo(f.standIn.id)) {
+			f.standIn = source{id: peer, heardAt: h.Now, freshAt: h.Now}
+		}
+		return
+	}
+	s := &f.sources[at]
+	if s.heardAt = h.Now; fresh {
+		s.freshAt = h.Now
+	}
+	if state.Asked.At == s.pulledAt && at < len(f.inUse()) {
+		f.awaitFeed(s)
 	}
 }

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -44,10 +45,10 @@ func TestStaleCrowdDoesNotSwampItsVoters(t *testing.T) {
 	}
 }
 
-func TestFollowerOfADeadFollowerSearchesAtEveryPoll(t *testing.T) {
+func TestFollowerOfDeadHubsSearchesAtEveryPoll(t *testing.T) {
 	r := rostertest.Crowded()
 	last, _ := r.Member(199)
-	pulls := pullsWhileStale(r, last.ID, MaxStaleness, func(peer roster.RelayID) bool { return peer != peers.Upstream(r, last) })
+	pulls := pullsWhileStale(r, last.ID, MaxStaleness, func(peer roster.RelayID) bool { return !slices.Contains(peers.Sources(r, last), peer) })
 	require.GreaterOrEqual(t, pulls, 2*int((MaxStaleness-upstreamSilence)/pollInterval))
 }
 
@@ -62,4 +63,68 @@ func TestASearchTriesEveryOtherRegionInTurn(t *testing.T) {
 		}
 		require.Len(t, asked, int(r.Regions()), "follower %d", follower)
 	}
+}
+
+func TestAFollowerIsNoFresherForAFeedThatNamesAStepItLacks(t *testing.T) {
+	n := newNetwork()
+	n.store(0, 4, 0)
+	n.run(time.Second)
+	n.lost = func(l letter) bool {
+		state, isReply := l.message.(*message.State)
+		return l.to == 9 && (!isReply || len(state.Steps) > 0)
+	}
+	n.store(0, 5, 0)
+	stored := n.now
+	n.run(time.Second)
+	require.Equal(t, []uint64{4}, n.steps(9))
+	require.GreaterOrEqual(t, n.staleness(9), n.now-stored)
+
+	n.lost = func(l letter) bool { return l.to == 9 && isA[*message.Stored](l) }
+	n.run(upstreamSilence)
+	require.Contains(t, n.steps(9), uint64(5))
+}
+
+func TestAFeedRepeatsNoPushedStep(t *testing.T) {
+	n := newNetwork()
+	n.store(0, 1, 0)
+	n.run(time.Second)
+	n.sent = nil
+	for wei := range uint64(20) {
+		n.store(0, 2+wei, 20*ms)
+		n.run(25 * ms)
+	}
+	require.Zero(t, count(n.sent, func(l letter) bool {
+		state, isReply := l.message.(*message.State)
+		return l.to == 9 && isReply && len(state.Steps) > 0
+	}))
+}
+
+func TestAFollowerTakesAThirdSourceOnlyWhileItNeedsOne(t *testing.T) {
+	n := newNetwork()
+	sources := peers.Sources(n.relays[9].host.Roster, n.relays[9].host.Self)
+	pullsFromThird := func() int {
+		n.run(2 * upstreamSilence)
+		n.sent = nil
+		n.run(time.Second)
+		return count(n.sent, func(l letter) bool { return l.from == 9 && l.to == sources[2] })
+	}
+	require.Zero(t, pullsFromThird())
+	n.lost = func(l letter) bool { return l.from == sources[0] && l.to == 9 }
+	require.NotZero(t, pullsFromThird())
+	n.lost = nil
+	require.Zero(t, pullsFromThird())
+}
+
+func TestASourceThatWakesAnswersEachFollowerOnce(t *testing.T) {
+	n := newNetwork()
+	n.lost = func(l letter) bool { return l.to == 0 }
+	n.run(time.Second)
+	queued := slices.DeleteFunc(n.sent, func(l letter) bool { return l.from != 9 || l.to != 0 || !isA[*message.Pull](l) })
+	require.Greater(t, len(queued), 5)
+	n.sent = nil
+	for _, l := range queued {
+		n.do(0, func(r *relay) { r.receive(host.Direct(9), l.message) })
+	}
+	n.run(longestRound)
+	require.Equal(t, 1, count(n.sent, func(l letter) bool { return l.from == 0 && l.to == 9 && isA[*message.State](l) }))
 }

@@ -2,7 +2,7 @@
 //
 // Bids spread by receipts, and gossip makes good what those miss. A relay pulls from its
 // peers, and each reply, merged whole, makes it as fresh as its sender was: see exchange.go.
-// voter.go and follow.go say who pulls from whom, and when. chain.go says what the
+// voter.go, follow.go and feed.go say who pulls from whom, and when. chain.go says what the
 // voters' beacon nodes, taken together, make of each auction.
 package gossip
 
@@ -66,8 +66,7 @@ type Gossip struct {
 	// One of these is set.
 	voter    *voter
 	follower *follower
-	// downstream are the followers that pull from this relay, and get its news pushed.
-	downstream []subscriber
+	feeding
 	// raisedAt is when a register last rose.
 	raisedAt, burstUntil time.Duration
 	// hurriedAt is when it last polled for proof. It has been after the moment wanted since wantedAt.
@@ -86,6 +85,7 @@ func New(h *host.Host, w *window.Window, clock *netclock.Clock, parts Parts) *Go
 		informed:   newInformed(),
 		laneGossip: laneGossip{lanesHeard: map[roster.RelayID]lanesHeard{}},
 		following:  following{startedAt: h.Now, listeningSince: host.Forever},
+		feeding:    feeding{fedAt: h.Now, fedFreshAt: freshness.Never},
 	}
 	g.Visibility.VouchesFrom = parts.VouchesFrom
 	if h.Self.Voter {
@@ -113,6 +113,7 @@ func (g *Gossip) Tick() {
 	} else {
 		g.follower.tick()
 	}
+	g.feed()
 }
 
 // shareHops lets the relay's traffic outside the protocol go round a cut too.

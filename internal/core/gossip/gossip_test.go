@@ -23,7 +23,7 @@ func TestAStepThatOneVoterHasReachesItsRegionAtOnceAndThenStops(t *testing.T) {
 	}
 	n.run(time.Second)
 	assert.Equal(t, len(n.relays)-1, count(n.sent, isA[*message.Raised]), "each voter tells the next, once")
-	assert.Equal(t, 1, count(n.sent, isA[*message.Stored]))
+	assert.Equal(t, paths, count(n.sent, isA[*message.Stored]), "each of the follower's sources tells it, once")
 }
 
 func TestPullsAloneBringEveryRelayTheBestBidWithinThePromise(t *testing.T) {

@@ -53,7 +53,8 @@ func (g *Gossip) Hurry(moment time.Duration) {
 // polledSince returns the instant as of which this relay has the news of those that it polls.
 func (g *Gossip) polledSince() time.Duration {
 	if g.voter == nil {
-		return max(g.follower.upstream.heardAt, g.follower.standIn.heardAt)
+		heardAt, _ := g.follower.latest()
+		return max(heardAt, g.follower.standIn.heardAt)
 	}
 	g.countOwnReply()
 	return g.freshness.Region(g.host.Self.Region, noSlot-1)
@@ -98,7 +99,9 @@ func (v *voter) awaited(region roster.Region) bool {
 }
 
 func (f *follower) hurry(moment time.Duration) {
-	f.pullFor(moment, host.Direct(f.upstream.id))
+	for _, s := range f.inUse() {
+		f.pullFor(moment, host.Direct(s.id))
+	}
 	if f.hasStandIn() {
 		f.pullFor(moment, host.Direct(f.standIn.id))
 	}

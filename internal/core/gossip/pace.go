@@ -12,7 +12,7 @@ const (
 	// A voter's rounds are as far apart as that allows, between these.
 	shortestRound = 30 * time.Millisecond
 	longestRound  = 70 * time.Millisecond
-	// pollInterval is how often a follower polls its upstream.
+	// pollInterval is how often a follower that has no fresh source polls for one. Rounds leave as long for news to reach a follower.
 	pollInterval = 30 * time.Millisecond
 	// Bids that are stored within burstGap of each other make a burst. A voter hurries in one, as
 	// it does when going stale, since a dead neighbour is then worth noticing sooner.
@@ -23,11 +23,16 @@ const (
 // up to two rounds and a half to be pulled and reach every voter, and a poll to reach a follower.
 func (g *Gossip) round() time.Duration {
 	h := g.host
-	round := min((agreeWithin-pollInterval-h.Peers.MajorityRoundTrip(h.Now))*2/5, longestRound)
+	round := g.calmRound()
 	if !g.calm() {
 		round /= 2
 	}
 	return max(round, min(shortestRound+h.Peers.Queueing(), longestRound))
+}
+
+func (g *Gossip) calmRound() time.Duration {
+	h := g.host
+	return max(min((agreeWithin-pollInterval-h.Peers.MajorityRoundTrip(h.Now))*2/5, longestRound), shortestRound)
 }
 
 func (g *Gossip) calm() bool {

@@ -1,41 +1,10 @@
 package gossip
 
 import (
-	"slices"
-	"time"
-
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
-
-// subscriber is a follower that pulls from this relay.
-type subscriber struct {
-	id       roster.RelayID
-	pulledAt time.Duration
-}
-
-func (g *Gossip) subscribe(from host.Route) {
-	member, _ := g.host.Roster.Member(from.Peer)
-	if member.Voter || member.Region != g.host.Self.Region {
-		return
-	}
-	if at := slices.IndexFunc(g.downstream, func(s subscriber) bool { return s.id == from.Peer }); at >= 0 {
-		g.downstream[at].pulledAt = g.host.Now
-	} else {
-		g.downstream = append(g.downstream, subscriber{id: from.Peer, pulledAt: g.host.Now})
-	}
-}
-
-func (g *Gossip) sendDownstream(m message.Message) {
-	g.downstream = slices.DeleteFunc(g.downstream, func(s subscriber) bool { return g.host.Now-s.pulledAt > subscription })
-	var followers []roster.RelayID
-	for _, s := range g.downstream {
-		followers = append(followers, s.id)
-	}
-	g.host.Broadcast(followers, m)
-}
 
 // push passes a step that raised a register on to this relay's followers, and to the next voter of its region.
 // So one voter that has all of a bid's receipts makes good the losses of the rest at once.

@@ -15,3 +15,5 @@ func (v forDelivery) Inherited(slot auction.Slot) bool { return v.n.handover.Ear
 func (v forDelivery) Fenced(slot auction.Slot) bool    { return v.n.handover.Fenced(slot) }
 func (v forDelivery) FeedConnected() bool              { return v.n.feed&message.Publishes != 0 }
 func (v forDelivery) FeedVouches() bool                { return v.n.feed == message.Publishes }
+
+func (v forDelivery) TellFollowers(m message.Message) { v.n.gossip.TellFollowers(m) }
