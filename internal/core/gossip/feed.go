@@ -10,7 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// A follower always has a pull waiting at each of its sources. A source answers all of them at once, in a feed.
+// A follower always has a pull waiting at one of its sources. A source answers all of them at once, in a feed.
 // That wakes each relay once, and need come only as often as the followers' freshness requires.
 
 // feedWithin is the staleness from which followers get whatever makes their source fresher. It leaves a poll for each level of the tree.

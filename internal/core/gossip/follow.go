@@ -24,7 +24,7 @@ const (
 	searchers = 24
 )
 
-// follower pulls from its first sources that are fresh, and turns to a stand-in while none is.
+// follower is pushed to by its first sources that are fresh. The first of them feeds it, and it polls the rest. It turns to a stand-in while none is fresh.
 type follower struct {
 	*Gossip
 	sources  []source
@@ -54,13 +54,18 @@ func newFollower(g *Gossip) *follower {
 func (f *follower) inUse() []source {
 	fresh := 0
 	for i, s := range f.sources {
-		if f.host.Now-s.freshAt <= upstreamSilence {
+		if f.host.Now-s.freshAt <= subscription {
 			if fresh++; fresh == paths {
 				return f.sources[:i+1]
 			}
 		}
 	}
 	return f.sources
+}
+
+func (f *follower) feeder() *source {
+	at := slices.IndexFunc(f.sources, func(s source) bool { return f.host.Now-s.freshAt <= upstreamSilence })
+	return &f.sources[max(at, 0)]
 }
 
 // latest returns when any source last replied, and when any was last fresh.
@@ -75,11 +80,7 @@ func (f *follower) latest() (heardAt, freshAt time.Duration) {
 func (f *follower) tick() {
 	h := f.host
 	f.shareHops()
-	for i, s := range f.inUse() {
-		if h.Due(s.pulledAt + f.feedOverdue()) {
-			f.awaitFeed(&f.sources[i])
-		}
-	}
+	f.pullSources(f.feedOverdue())
 	if _, freshAt := f.latest(); !h.Due(freshAt+upstreamSilence) || !h.Due(f.nextPoll) {
 		return
 	}
@@ -95,12 +96,19 @@ func (f *follower) tick() {
 
 func (f *follower) feedOverdue() time.Duration { return f.calmRound() + host.LateTimer }
 
-// awaitFeed leaves a pull at a source. It replaces the last, so a source that wakes from a stall answers each follower once.
-func (f *follower) awaitFeed(s *source) {
-	pull := f.pullOf(s.id, f.depthFor(s.id))
-	pull.Patient, s.pulledAt = true, f.host.Now
-	f.host.SendExactly(host.Direct(s.id), pull)
-	f.host.After(f.feedOverdue())
+// pullSources pulls from those that have had no pull for a time. One that waits for
+// a feed replaces the last, so a feeder that wakes from a stall answers each follower once.
+func (f *follower) pullSources(after time.Duration) {
+	h := f.host
+	for i := range f.inUse() {
+		s := &f.sources[i]
+		if h.Now >= s.pulledAt+after {
+			pull := f.pullOf(s.id, f.depthFor(s.id))
+			pull.Patient, s.pulledAt = s == f.feeder(), h.Now
+			h.SendExactly(host.Direct(s.id), pull)
+		}
+		h.WakeAt(s.pulledAt + f.feedOverdue())
+	}
 }
 
 // otherRegion returns each other region in turn. Draws could miss all that are up for long enough to go stale.
@@ -145,7 +153,8 @@ func (f *follower) heard(from host.Route, state *message.State) {
 	if s.heardAt = h.Now; fresh {
 		s.freshAt = h.Now
 	}
-	if state.Asked.At == s.pulledAt && at < len(f.inUse()) {
-		f.awaitFeed(s)
+	if state.Asked.At == s.pulledAt && s == f.feeder() {
+		s.pulledAt = freshness.Never
+		f.pullSources(f.feedOverdue() - pollInterval) // with the polls that would soon need a wake-up of their own
 	}
 }

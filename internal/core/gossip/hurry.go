@@ -46,7 +46,7 @@ func (g *Gossip) Hurry(moment time.Duration) {
 	if g.voter != nil {
 		g.voter.hurry(moment, first)
 	} else {
-		g.follower.hurry(moment)
+		g.follower.hurry(moment, first)
 	}
 }
 
@@ -98,9 +98,12 @@ func (v *voter) awaited(region roster.Region) bool {
 	return !v.beating && v.asked() && h.Now < v.burstUntil && roundTrip <= h.Peers.MajorityRoundTrip(h.Now) && h.Peers.ReachFrom(region, h.Now)-roundTrip/2 < shortestRound
 }
 
-func (f *follower) hurry(moment time.Duration) {
+// hurry asks a second hub only if the first is slow, since a whole crowd may be asking at once.
+func (f *follower) hurry(moment time.Duration, first bool) {
 	for _, s := range f.inUse() {
-		f.pullFor(moment, host.Direct(s.id))
+		if !first || s.id == f.feeder().id || f.host.Roster.Votes(s.id) {
+			f.pullFor(moment, host.Direct(s.id))
+		}
 	}
 	if f.hasStandIn() {
 		f.pullFor(moment, host.Direct(f.standIn.id))

@@ -82,7 +82,7 @@ func TestNoOneRelaysStallDelaysAFollower(t *testing.T) {
 			t.Parallel()
 			s := crowdStory(t, crowdShape(64))
 			shown, answered := s.lagOfFollowers(func() { s.pause(s.relays[id], 350*ms) }, func(r *relay) bool { return r.ID == id })
-			if shown > 10*ms || answered > 20*ms {
+			if shown > 10*ms || answered > 30*ms {
 				s.violate(Available, "followers showed a bid %v after their voters, and answered %v after them", shown, answered)
 			}
 			requireNoViolation(s)
