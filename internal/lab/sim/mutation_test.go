@@ -30,6 +30,10 @@ var stories = map[string]string{
 	"the second opinion starts with the first":     "TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting",
 	"voters seek their leader's opinions":          "TestStakeIsSoldThoughTheSecondOpinionFails",
 
+	"a follower has two paths":             "TestNoOneRelaysStallDelaysAFollower",
+	"a follower seeks proof by both paths": "TestNoOneRelaysStallDelaysAFollower",
+	"followers hear of a claim at once":    "TestACrowdLeavesABlockOnTheChainToItsVoters",
+
 	"an echoed winner is served only once it is stored":             "TestTheEchoOfABidThatCannotBeStoredFalls",
 	"the runner-up never stands in for a winner that is not stored": "TestARelayThatLacksTheWinnersReceiptsWaitsForThem",
 	"a bid is echoed only once it has left its region":              "TestABidThatNeverLeavesItsRelayCostsNoDate",
