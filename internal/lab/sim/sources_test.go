@@ -93,11 +93,11 @@ func TestNoOneRelaysStallDelaysAFollower(t *testing.T) {
 // A follower that hears of no claim fetches the payload itself, and all would do so at once.
 func TestACrowdLeavesABlockOnTheChainToItsVoters(t *testing.T) {
 	t.Parallel()
-	sh := crowdShape(24)
-	sh.gloasFrom = 1
+	sh := crowdShape(48)
+	sh.gloasFrom, sh.slotDuration = 1, 6*time.Second
 	sh.regions[0].site, sh.regions[2].site = sh.regions[2].site, sh.regions[0].site // where feeds are farthest apart
 	s := crowdStory(t, sh)
-	for slot := range auction.Slot(3) {
+	for slot := range auction.Slot(4) {
 		sold := s.save(s.open(slot+1), 1, 1)
 		s.runUntil(s.slotStart(slot + 1))
 		var trace strings.Builder
@@ -107,9 +107,9 @@ func TestACrowdLeavesABlockOnTheChainToItsVoters(t *testing.T) {
 		clear(s.ledger.public[slot+1].heldAt)
 		s.runFor(deliveryLimit)
 		require.True(t, signed.broadcast)
-		require.Contains(t, trace.String(), "Locate")
+		require.Contains(t, trace.String(), "Locate\n")
 		for _, r := range s.named(s.roster.Followers(0)) {
-			if regexp.MustCompile(regexp.QuoteMeta(fmt.Sprint(r.process)) + ` -> .*Locate`).MatchString(trace.String()) {
+			if regexp.MustCompile(regexp.QuoteMeta(fmt.Sprint(r.process)) + ` -> .*Locate\n`).MatchString(trace.String()) {
 				s.violate(Available, "%v sought a payload that the voters were delivering", r)
 			}
 		}
