@@ -63,8 +63,12 @@ func (f *follower) inUse() []source {
 	return f.sources
 }
 
+// feeder returns the first source that is fresh, or else that answers.
 func (f *follower) feeder() *source {
 	at := slices.IndexFunc(f.sources, func(s source) bool { return f.host.Now-s.freshAt <= upstreamSilence })
+	if at < 0 {
+		at = slices.IndexFunc(f.sources, func(s source) bool { return f.host.Now-s.heardAt <= upstreamSilence })
+	}
 	return &f.sources[max(at, 0)]
 }
 
@@ -136,13 +140,15 @@ func (f *follower) hasStandIn() bool {
 // heard follows a source's reply with the next pull. It keeps the nearest other relay that has given a fresh one as the stand-in.
 func (f *follower) heard(from host.Route, state *message.State) {
 	h, peer := f.host, from.Peer
-	f.sample(from, state, state.Network)
-	f.clock.Inherit(peer, state.TimeDoubt)
+	at := slices.IndexFunc(f.sources, func(s source) bool { return s.id == peer })
+	if at < 0 || peer == f.feeder().id { // the others are heard too seldom to bring a correction in time
+		f.sample(from, state, state.Network)
+		f.clock.Inherit(peer, state.TimeDoubt)
+	}
 	if h.Now-state.Asked.At >= goingStale {
 		return // a reply that sat in a queue says nothing of its sender now
 	}
 	fresh := f.freshness.Within(state.Freshness, f.SlotToServe(), goingStale)
-	at := slices.IndexFunc(f.sources, func(s source) bool { return s.id == peer })
 	if at < 0 {
 		if fresh && (peer == f.standIn.id || !f.hasStandIn() || h.RoundTripTo(peer) < h.RoundTripTo(f.standIn.id)) {
 			f.standIn = source{id: peer, heardAt: h.Now, freshAt: h.Now}

@@ -103,6 +103,7 @@ func (c *Clock) Sample(peer roster.RelayID, wall, askedAt, now time.Duration) {
 		c.samples[i] = s
 	}
 	c.samples[i].heardAt = now
+	c.known = c.known && (c.voter || !contradicts) // each level of followers would add its own wait
 }
 
 // Inherit records a doubt that a follower's source has about the time that it has just given.
