@@ -1061,3 +1061,8 @@ A node had shown the block before the faults began. Their block now takes 700 ms
 ## A pause is no queue (awaits a second reader)
 
 `TestAStallOnAQuietPathDoesNotCutItToTheLittleThatWasSent` now has two late reports, 25 ms apart, since one alone no longer cuts the rate. Its assertion is the same.
+
+## Awaiting a second reader: two sources
+
+- `TestAStepThatOneVoterHasReachesItsRegionAtOnceAndThenStops` expects a push from each of a follower's two sources, where it had one.
+- `TestFollowerOfADeadFollowerSearchesAtEveryPoll` is now `TestFollowerOfDeadHubsSearchesAtEveryPoll`. It silences all of the follower's sources, and has the same limit.

@@ -119,7 +119,9 @@ func TestASourceThatWakesAnswersEachFollowerOnce(t *testing.T) {
 	n := newNetwork()
 	n.lost = func(l letter) bool { return l.to == 0 || l.to == 9 }
 	n.run(time.Second)
-	queued := slices.DeleteFunc(n.sent, func(l letter) bool { return l.from != 9 || l.to != 0 || !isA[*message.Pull](l) || !l.message.(*message.Pull).Patient })
+	queued := slices.DeleteFunc(n.sent, func(l letter) bool {
+		return l.from != 9 || l.to != 0 || !isA[*message.Pull](l) || !l.message.(*message.Pull).Patient
+	})
 	require.Greater(t, len(queued), 5)
 	n.sent = nil
 	for _, l := range queued {
