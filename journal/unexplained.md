@@ -39,12 +39,6 @@ Seed 1000054000903 fails at the same instant in v0.6.1, so it is not new. Relay 
 The other three pass at 8d5de0be and in v0.6.1, which shows nothing if they play differently there.
 Of 1,000 fresh seeds from 1000099000000, none failed in either.
 
-## A fault in the devnet
-
-A relay keeps `clock_offset`, `slow_disk` and `failing_disk` in memory, so a restart lifts them. The history still has the fault in force, and the checker excuses what it should not.
-A tester (a model) saw that for the clock, and the code does the same for disks. Any later change to one of the three on that relay sends them all again.
-The cure is for a relay to start with its faults. That changes what every run with overlapping faults plays, so it needs those runs repeated, and is not built.
-
 ## Small faults that a tester found with the manual alone
 
 - A roster whose accented name was decomposed by hand has another fingerprint, since stored fingerprints must not change. `roster assemble` writes the composed form, and `roster validate` points out the other.

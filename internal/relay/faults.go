@@ -3,7 +3,10 @@ package relay
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
+	"os"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -18,6 +21,27 @@ type faultSettings struct {
 	ClockOffsetMs float64 `json:"clock_offset_ms"`
 	DiskDelayMs   float64 `json:"disk_delay_ms"`
 	DiskFails     bool    `json:"disk_fails"`
+}
+
+// faultsVariable has the faults that a relay starts with, so that a restart lifts none.
+const faultsVariable = "TOLLGATE_FAULTS"
+
+func (f *faults) resume() error {
+	if text := os.Getenv(faultsVariable); text != "" {
+		if err := f.read(strings.NewReader(text)); err != nil {
+			return fmt.Errorf("%s: %w", faultsVariable, err)
+		}
+	}
+	return nil
+}
+
+func (f *faults) read(from io.Reader) error {
+	var s faultSettings
+	if err := json.NewDecoder(from).Decode(&s); err != nil {
+		return err
+	}
+	f.current.Store(&s)
+	return nil
 }
 
 func milliseconds(ms float64) time.Duration { return time.Duration(ms * float64(time.Millisecond)) }
@@ -43,10 +67,7 @@ func (f *faults) disk() error {
 }
 
 func (f *faults) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	var s faultSettings
-	if err := json.NewDecoder(http.MaxBytesReader(w, request.Body, 1024)).Decode(&s); err != nil {
+	if err := f.read(http.MaxBytesReader(w, request.Body, 1024)); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
 	}
-	f.current.Store(&s)
 }

@@ -143,6 +143,11 @@ func Run(ctx context.Context, setup *config.Setup, version string, log *slog.Log
 	if err := r.loadCertificate(); err != nil {
 		return err
 	}
+	if settings.FaultInjection {
+		if err := r.faults.resume(); err != nil {
+			return err
+		}
+	}
 
 	// An operator can reach the relay from before it starts until after it stops.
 	attended, leave := context.WithCancel(context.WithoutCancel(ctx))

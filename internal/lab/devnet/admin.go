@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -27,6 +28,8 @@ type Admin struct {
 
 	mu     sync.Mutex
 	faults injected
+	// inForce is their JSON. A relay that starts is given it, while setFaults may be waiting for that start.
+	inForce atomic.Pointer[[]byte]
 }
 
 // NewAdmin returns a client of the relay with that name and admin_listen address.
@@ -89,10 +92,19 @@ func (a *Admin) setFaults(ctx context.Context, change func(*injected)) error {
 	if err != nil {
 		return err
 	}
+	a.inForce.Store(&body)
 	return retry(ctx, func() error {
 		_, err := a.call(ctx, http.MethodPut, "/faults", body)
 		return err
 	})
+}
+
+// faultsEnv returns what has a relay start with its faults.
+func (a *Admin) faultsEnv() []string {
+	if body := a.inForce.Load(); body != nil {
+		return []string{"TOLLGATE_FAULTS=" + string(*body)}
+	}
+	return nil
 }
 
 func (a *Admin) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {

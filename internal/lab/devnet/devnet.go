@@ -151,11 +151,12 @@ func (d *Devnet) placeRelays() error {
 		if err != nil {
 			return err
 		}
+		admin := NewAdmin(relay.Name, ports.admin)
 		d.relays = append(d.relays, &Relay{
 			Relay:   relay,
 			ports:   ports,
-			admin:   NewAdmin(relay.Name, ports.admin),
-			process: &process{binary: d.Binary, dir: filepath.Join(d.Dir, relay.Name), env: env, crowded: crowded, cores: d.Scenario.Relay.SharedCores, crashed: d.fail},
+			admin:   admin,
+			process: &process{binary: d.Binary, dir: filepath.Join(d.Dir, relay.Name), env: env, faults: admin.faultsEnv, crowded: crowded, cores: d.Scenario.Relay.SharedCores, crashed: d.fail},
 		})
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,8 +22,9 @@ const stopGrace = 10 * time.Second
 type process struct {
 	binary string
 	dir    string
-	// env is added to the devnet's own environment.
-	env []string
+	// env is added to the devnet's own environment, and so is what faults returns at each start.
+	env    []string
+	faults func() []string
 	// crowded is set if the relays could take the cores from the devnet, which carries every link and times every answer.
 	crowded bool
 	// cores, if set, confines it to so many of the devnet's own, which are the same for every relay.
@@ -62,7 +64,7 @@ func (p *process) start() error {
 	defer log.Close()
 
 	cmd := exec.Command(p.binary, "relay", "--config", filepath.Join(p.dir, configFile))
-	cmd.Env = append(os.Environ(), p.env...)
+	cmd.Env = slices.Concat(os.Environ(), p.env, p.faults())
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
 	c, started := &child{exited: make(chan struct{})}, make(chan error)
 	go p.supervise(cmd, c, started)

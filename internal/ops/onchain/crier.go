@@ -67,8 +67,19 @@ func (c *Crier) Run(ctx context.Context) {
 			}
 		}
 		now := c.Now()
-		wait.For(ctx, min(turns.UntilSeason(now.Sub(id.Network.SlotStart(id.Network.SlotAt(now)))), time.Second)) // network time may jump
+		slot := id.Network.SlotAt(now)
+		rest := min(turns.UntilSeason(now.Sub(id.Network.SlotStart(slot))), time.Second) // network time may jump
+		if rest < winnerPatience && c.follows(slot) && c.follows(slot+1) {
+			rest = winnerPatience // it may yet be seated
+		}
+		wait.For(ctx, rest)
 	}
+}
+
+// follows reports whether this relay is known to be no voter in a slot, and so to have no turn.
+func (c *Crier) follows(slot auction.Slot) bool {
+	members := c.RosterOf(slot)
+	return members != nil && !members.Votes(c.Accounts.self)
 }
 
 // stakedWinner returns nil if the best bid pays its proposer itself. That proposer has sent a cap, and so lists the network.
