@@ -73,7 +73,7 @@ func TestAStagedBidIsRecordedThoughEveryMachineLosesPowerAsItIsPublished(t *test
 		s.gloasFrom = 1
 		b := s.newBid(s.bidEarly().Key, 3000, honestBuilders)
 		s.runFor(staleLimit)
-		s.simulation = 400 * ms
+		s.simulation, s.evenRuns = 250*ms, true // it passes while the disks fail, and its date comes before the request
 		s.offer(b, s.follower(usEast))
 		s.runFor(190 * ms)
 		for _, r := range s.list(isVoter) {
