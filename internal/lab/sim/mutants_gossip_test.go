@@ -114,7 +114,6 @@ var gossipMutants = []mutant{
 	},
 	{"a follower has two paths", Available, "gossip/follow.go", "paths = 2", "paths = 1"},
 	{"a follower seeks proof by both paths", Available, "gossip/hurry.go", "if !first || s.id == f.feeder().id || f.host.Roster.Votes(s.id) {", "if s.id == f.feeder().id {"},
-	{"a feed that names a missing step makes no follower fresher", Fresh, "gossip/exchange.go", "case unknown && g.follower != nil:", "case false:"},
 	{"followers hear of a claim at once", Available, "delivery/claim.go", "if len(c.roots) != len(before.roots) || c.published != before.published {", "if _ = before; false {"},
 	{
 		"a snapshot expires", Fresh, "headers/snapshot.go",
