@@ -1067,3 +1067,4 @@ A node had shown the block before the faults began. Their block now takes 700 ms
 - `TestAStepThatOneVoterHasReachesItsRegionAtOnceAndThenStops` expects a push from each of a follower's two sources, where it had one.
 - `TestFollowerOfADeadFollowerSearchesAtEveryPoll` is now `TestFollowerOfDeadHubsSearchesAtEveryPoll`. It silences all of the follower's sources, and has the same limit.
 - `TestAStagedBidIsRecordedThoughEveryMachineLosesPowerAsItIsPublished` drew its simulation from 200 to 400 ms, and asks for the bid at 400. A draw over about 290 is dated later than that, so it failed on 8 of 12 other pairs of seeds before any change. The simulation now takes 250 ms. No assertion changed.
+- `TestFixedSeeds` plays 20 more races besides all its seeds. It demands that every hurdle is drawn, and after this change its 12 races drew no "paused twice".

@@ -24,6 +24,8 @@ func TestFixedSeeds(t *testing.T) {
 	Sweep(t.Context(), 0, seeds, 1, runtime.GOMAXPROCS(0), judge)
 	// Seats may move in only five of those, and the first ten such runs seldom move any.
 	Sweep(t.Context(), seeds+seatsEvery-2, seeds+14*seatsEvery, seatsEvery, runtime.GOMAXPROCS(0), judge)
+	// Twelve races leave out some hurdle one time in eight.
+	Sweep(t.Context(), 13*raceEvery+4, 33*raceEvery, raceEvery, runtime.GOMAXPROCS(0), judge)
 
 	// A run that exercised nothing would pass too.
 	want := []string{
