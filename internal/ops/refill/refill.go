@@ -30,6 +30,8 @@ const (
 	MaxFee eth.Gwei = 2e7
 )
 
+var errStrayed = errors.New("a block which no relay sold has taken stake, so the builder's key may be stolen")
+
 // Beacon is a beacon node.
 type Beacon interface {
 	Network() *eth.Network
@@ -144,7 +146,7 @@ func (s *Source) askRelays(ctx context.Context, ours *config.OnChainBuilder) err
 		case b == nil || b.Key != auction.PublicKey(ours.Key).String() || b.Wallet != ours.Wallet.String():
 			return fmt.Errorf("%s has roster version %d, with another builder or wallet than this roster file: install the one that the members approved", relay, newest.Version)
 		case members.StakeStrayed:
-			return fmt.Errorf("%s says that a block which no relay sold has taken stake, so the builder's key may be stolen", relay)
+			return fmt.Errorf("%s says that %w", relay, errStrayed)
 		}
 	}
 	if !answered {

@@ -209,3 +209,13 @@ func TestALogIsNeitherSharedNorForgottenWhenDamaged(t *testing.T) {
 		require.ErrorContains(w.t, err, "cannot be read")
 	})
 }
+
+func TestAThiefIsNotFedOnceTheRelaysHaveForgottenIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.relays["bo"].StakeStrayed = true
+		require.Error(w.t, w.step())
+		w.relays["bo"].StakeStrayed = false
+		require.ErrorContains(w.t, w.step(), "started again")
+		require.Nil(w.t, w.pool)
+	})
+}

@@ -1,6 +1,7 @@
 package refill
 
 import (
+	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"errors"
@@ -27,12 +28,18 @@ type Sender struct {
 	// DailyLimit bounds the deposits of any 24 hours.
 	DailyLimit eth.Gwei
 	Log        *Log
+
+	// halted outlasts the relays' report of a theft, which ends after a few epochs.
+	halted error
 }
 
 // Step does what is due, and says what that was.
 func (s *Sender) Step(ctx context.Context) (string, error) {
 	need, err := s.Look(ctx)
-	if err != nil {
+	if errors.Is(err, errStrayed) {
+		s.halted = fmt.Errorf("%w: nothing more is sent until this command is started again", err)
+	}
+	if err = cmp.Or(s.halted, err); err != nil {
 		return "", err
 	}
 	wallet := crypto.PubkeyToAddress(s.Key.PublicKey)
