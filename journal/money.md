@@ -48,6 +48,8 @@ The pace is the higher of two means: over the audited blocks, and over the last 
 It could have asked the relays which builder to fund. But anybody can make a builder with the co-op's withdrawal address and their own key, so one lying relay could steer the wallet.
 Going by a file alone would feed the expelled member's builder after a move. So the file names the builder, and any relay can veto. A member can therefore stop refills, which the runway's alert then shows.
 
+A relay reports a stray block for only about three epochs, so the command remembers it. Otherwise it would go back to feeding the thief.
+
 A deposit is noted and synced before it is signed, and one nonce is in play at a time. A retry takes the same nonce and amount.
 
 ## Measured
@@ -58,6 +60,8 @@ Five relays in five regions on three cores of a busy machine, with slots of 6 s.
 |---|---|
 | `expel`, seed 1 | 10 of 10 slots sold, for 100.00% of the best bids. The roster took over four slots after the commands |
 | The same in Izar, seed 2 | P10 held, and every slot sold but the fork's first, which has no preferences |
+| `expel` with the leaver cut off, a voter killed in the last old slot and another wiped, seed 3 | 12 of 12 sold, and every promise held |
+| `expel` with two relays a region, seed 4 | 10 of 10 sold |
 | Fork day, in `e2e/money_test.go` | The first auction on a block that shows the builder active was sold, with no edit or restart |
 
-No real beacon or execution node has taken these transactions. go-ethereum's copies of both contracts have.
+go-ethereum's copies of both contracts take these transactions, and its simulated node mined a refill's, for 583,800 gas. No real beacon node has seen any.

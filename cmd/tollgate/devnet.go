@@ -123,7 +123,7 @@ func (c *devnetCmd) idle(d *devnet.Devnet) error {
 	if d.Undeposited {
 		fmt.Printf("\nNo relay is ready until the builder is active. Deposit for it with:\n"+
 			"  tollgate builder-deposit --key-file %s --beacon %[2]s --withdrawal-address ADDRESS | curl -d @- %[2]s/deposit\n"+
-			"To bid stake, deposit more than 1 ETH, and set withdrawal_address, wallet and max_stake_bid_eth in %[3]s/roster.toml\n", c.BuilderKey, d.BeaconURL(0), d.Dir)
+			"To bid stake, deposit again with --amount-eth, and in %[3]s approve a roster with withdrawal_address, wallet and max_stake_bid_eth, as docs/gloas.md says.\n", c.BuilderKey, d.BeaconURL(0), d.Dir)
 	}
 	return d.Idle(int(c.Slots))
 }
