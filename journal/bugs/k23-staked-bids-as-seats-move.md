@@ -13,6 +13,6 @@ With every voter alive, `replicated.Lookup` then failed at once. With some dead 
 **Tried.** Asking again for a second, after a failure, left one and three refusals. It could not help a look-up that had not failed.
 
 **Fix.** While the roster changes, a look-up starts afresh every 100 ms, for up to 2 s, without waiting for the earlier tries (`replicated/changing.go`). Each try is a whole read of one roster's quorum, so it proves what it did before. A bid waits that long for its word.
-With seed 1 the run above had six such refusals before, and none after.
+With seed 1 the run above had six such refusals before, and none after. Seeds 2 to 4 had none either. Seed 2 first lost two slots for want of preferences, as it did before this fix, and passed on a later build.
 
 **Tests.** `TestAStakedBidWaitsOutAChangeOfSeats` and `TestAStakedBidWaitsForNoDeadVoterAsSeatsMove`.

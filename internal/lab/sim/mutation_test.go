@@ -214,6 +214,10 @@ var stories = map[string]string{
 	"a reply has the ceilings that its asker lacks":    "TestARefusedLoweringOutlastsItsRelayAndReachesOneThatMissedIt",
 	"only a root that is seen gone frees lower bids":   "TestNoLowerBidIsServedThanOneOnARootThatIsOnlySupposedGone",
 
+	"a former builder's miss stops the stake":                 "TestAMoveToAnotherBuilderLosesNoMissAndNoTakings",
+	"no stake is bid without a former builder's last payload": "TestAMoveToAnotherBuilderLosesNoMissAndNoTakings",
+	"a young builder's audit reads back to the book":          "TestAMoveToAnotherBuilderLosesNoMissAndNoTakings",
+
 	"a payload waits for its sale to be on disk":            "TestABlockIsRecordedThoughSlowDisksLosePowerAsItIsPublished",
 	"only a broadcast is proof":                             "TestNoPayloadIsGivenForABlockThatNodesOnlyTook",
 	"a late block needs votes":                              "TestAGloasBlockThatCannotReachTheAttestersGetsNoEnvelopeBeforeTheyVote",
