@@ -11,6 +11,8 @@ const (
 	strainMemory = 30 * time.Second
 	// A relay is short of CPU when its timer is usually lateLimit late. One stall counts for no more than four times that.
 	lateLimit = 8 * time.Millisecond
+	// quickRun is more syncs than a disk that is overloaded makes quickly in a row.
+	quickRun = 8
 	// Its cores are full when the timer is usually fullLimit late, and count as full for fullMemory, since that figure swings.
 	fullLimit, fullMemory = 2 * time.Millisecond, 3 * time.Second
 )
@@ -22,13 +24,25 @@ type strain struct {
 	storing, overdue time.Duration
 	// told is the backlog that a voter had at toldAt.
 	told, toldAt time.Duration
+	quickSyncs   int
 }
 
 // Strain notes that this relay is behind, which gives it the worst grade at once, and for a while.
 func (v *View) Strain(now time.Duration) { v.strain.until = now + strainMemory }
 
 // StrainDisk is Strain for holding payloads alone. A scheduler that moved for its disk would leave its timings behind, just when they matter.
-func (v *View) StrainDisk(now time.Duration) { v.strain.diskUntil = now + strainMemory }
+func (v *View) StrainDisk(now time.Duration) {
+	v.strain.diskUntil, v.strain.quickSyncs = now+strainMemory, 0
+}
+
+// Synced ends that after a run of quick syncs. Only a voter that is needed gets any, as when most disks have stalled together.
+func (v *View) Synced(quickly bool) {
+	if v.strain.quickSyncs++; !quickly {
+		v.strain.quickSyncs = 0
+	} else if v.strain.quickSyncs >= quickRun {
+		v.strain.diskUntil = 0
+	}
+}
 
 // Prompt returns the ways in which this relay has lately kept up, or not.
 func (v *View) Prompt(now time.Duration) (prompt message.Abilities) {

@@ -15,8 +15,8 @@ import (
 const (
 	// holderSlack is how long a holder may take before another is asked as well.
 	holderSlack = 50 * time.Millisecond
-	// slowSync is how long its disk may take before it has later bids go elsewhere.
-	slowSync = 3 * holderSlack
+	// slowSync is how long its disk may take before it has later bids go elsewhere, and quickSync how long to have them back.
+	slowSync, quickSync = 3 * holderSlack, holderSlack / 2
 )
 
 // syncing is a copy on its way to this relay's disk.
@@ -85,6 +85,7 @@ func (r *Replicator) Persisted(job Persist, synced bool) {
 		if s.write.ID != job.Bid.StepID() || s.write.Staged != job.Staged {
 			return false
 		}
+		r.Peers.Synced(synced && r.Now-s.started < quickSync)
 		r.Send(host.Direct(s.coordinator), &message.Persisted{Write: s.write, Synced: synced})
 		return true
 	})

@@ -30,3 +30,24 @@ func TestASlowDiskDoesNotUseUpTheSpareRegion(t *testing.T) {
 		require.Less(t, b.ackedAt-b.offeredAt, 230*ms, "tokyo is 175 ms away")
 	})
 }
+
+func TestBidsGoToASpareAgainSoonAfterEveryDiskHasStalled(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		key, wei := s.bidEarly().Key, uint64(2000)
+		setSyncs := func(takes time.Duration) {
+			for _, r := range s.relays {
+				r.disk.syncTime = takes
+			}
+		}
+		setSyncs(230 * ms)
+		s.save(key, wei, euWest)
+		setSyncs(0)
+		for range 20 { // the nearest majority recovers, and then the spare
+			wei++
+			s.save(key, wei, euWest)
+		}
+		s.runFor(time.Second)
+		holders, _ := s.follower(euWest).process.node.Ahead(s.follower(euWest).process.clocks(), key.Slot)
+		require.Len(t, holders, 4)
+	})
+}
