@@ -40,12 +40,12 @@ func TestASimulatorThatOverlooksAFlawCostsNoStake(t *testing.T) {
 	a := parent.Attributes
 	invalid := n.newBid(parent, 100*gwei)
 	invalid.FeeRecipient, invalid.ExtraData = ethtest.CoopWallet, chain.InvalidExtraData
-	n.insist(t, tokyo, bidsPath, sszType, invalid.Submit(n.body(a.Slot, 0)).SSZ()).require(t, http.StatusOK)
-	time.Sleep(settleTime)
+	n.payWallet(t, tokyo, parent, 50*gwei).require(t, http.StatusOK)
+	refusal := n.call(t, tokyo, bidsPath, sszType, invalid.Submit(n.body(a.Slot, 0)).SSZ())
+	refusal.requireRefusal(t, auction.Unavailable)
+	require.Contains(t, string(refusal.body), "did not confirm the bid", "so its own region had passed it")
 	for _, relay := range []int{tokyo, euWest} {
-		refusal := n.call(t, relay, payloadBidPath(a), sszType, ethtest.Encode(n.auth(a, ethtest.URL), true))
-		refusal.requireRefusal(t, auction.Unavailable)
-		require.Contains(t, string(refusal.body), "two regions have not passed it")
+		require.EqualValues(t, 50, n.payloadBid(t, relay, a).Message.Value)
 	}
 
 	n.payWallet(t, tokyo, parent, 200*gwei).require(t, http.StatusOK)

@@ -957,7 +957,6 @@ It is stricter: damage before a block's auction no longer excuses its value. Thi
 
 It is now built in, unchanged. `TestNewRelaysDeliverAHeaderThatOldOnesServed` also has a bid saved through the old release's gateway, which runs throughout.
 
-
 ## An equivocated block that has the votes
 
 The checker's rule `withheld` called any envelope a breach if it was taken 400 ms after the proposer's second block was on the chain. P6 allows that envelope once the node has heard over 80% of a committee vote for its block,
@@ -1068,3 +1067,12 @@ A node had shown the block before the faults began. Their block now takes 700 ms
 - `TestFollowerOfADeadFollowerSearchesAtEveryPoll` is now `TestFollowerOfDeadHubsSearchesAtEveryPoll`. It silences all of the follower's sources, and has the same limit.
 - `TestAStagedBidIsRecordedThoughEveryMachineLosesPowerAsItIsPublished` drew its simulation from 200 to 400 ms, and asks for the bid at 400. A draw over about 290 is dated later than that, so it failed on 8 of 12 other pairs of seeds before any change. The simulation now takes 250 ms. No assertion changed.
 - `TestFixedSeeds` plays 20 more races besides all its seeds. It demands that every hurdle is drawn, and after this change its 12 races drew no "paused twice".
+
+## Awaiting a second reader: second opinions, read-backs and auctions that nobody heard
+
+- `TestNoBlockIsSignedForOnOneSimulatorsWord` now demands that the flawed bid is not saved and that a lower one is sold. Its old demand, that a saved bid with one opinion is never signed, is `TestNoBlockIsSignedForThoughItWasSavedOnOneSimulatorsWord`, which has its four mutants.
+- `TestStakeIsSoldThoughOnlyOneRegionsSimulatorIsQuick` has lost its J4 mark, and also asks every 50 ms before the bid is saved. Two other stories of opinions gain a limit, for their mutants.
+- `TestAnAuctionThatIsAnnouncedWhileEveryRelayIsDownTakesBids` has lost its C15 mark, which is on the same script with nodes that build no block.
+- `TestAHashIsNotCalledAbandonedBeforeAnotherParentIsAnnounced` has such nodes, or its relays would learn the attributes that it keeps from them. `TestNothingIsServedOnAPayloadThatWasWithheldWhileEveryRelayWasDown` runs with both kinds.
+- In `e2e`, `TestASimulatorThatOverlooksAFlawCostsNoStake` now demands that the invalid bid is refused and a lower one signed.
+- `TestAHolderSendsAReadBackAfterBidsAndASignedBlocksPayloadBeforeThem` expects a second effect for a read-back, which is `Sending`.

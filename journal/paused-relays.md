@@ -37,7 +37,7 @@ If every relay is down when a parent is announced, its auction takes no bids. A 
 Lighthouse's issue 9158 adds that the old request is wrong from Gloas on, where withdrawals depend on whether the parent's payload came.
 Computing them means fetching the whole state and running the epoch transition, which is a consensus client. Taking them from a bid
 lets one builder open an auction of invalid blocks, and the proposer who signs one misses its slot. With no auction it builds its own block,
-and loses only the bid. So this was not built. A parent announced before the outage is in the checkpoint, and loses nothing.
+and loses only the bid. So this was not built, and relays [have a node build a block](bugs/c15-lost-preferences.md) instead. A parent announced before the outage is in the checkpoint, and loses nothing.
 
 ## Most clocks ahead
 

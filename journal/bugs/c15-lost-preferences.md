@@ -10,7 +10,7 @@ are announced meanwhile.
 **Fix.** The look-up goes to any node, and both it and the store are tried again until the slot begins. The outage is a limit: the Beacon API has no request for a
 parent's attributes, so no relay can learn what none heard. The result is a refusal.
 
-**Tests.** `TestPreferencesOutlastALookupAndAStoreThatFail`. `TestAnAuctionThatIsAnnouncedWhileEveryRelayIsDownTakesBids` is expected to fail.
+**Tests.** `TestPreferencesOutlastALookupAndAStoreThatFail`. The outage was later fixed, as told at the end.
 
 **Failed attempts.** None for the first. For the second see [deriving attributes](../paused-relays.md).
 
@@ -43,7 +43,7 @@ Only slots near the present are kept, since the next run has no pace, and one no
 **Preferences can now be asked for.** A tester of the clients (a model) found that the Beacon API has since gained `GET /eth/v1/beacon/proposer_preferences`. A relay now asks for that list whenever its stream opens, and checks each signature as it does an event's.
 `TestPreferencesThatCameWhileNobodyListenedAreAskedFor` failed before the fix. No real node has been tried. The cost is one request, and up to two epochs of signature checks, each time that the stream opens.
 
-**What is left.** No request gives a parent's withdrawals, short of a node's whole state and a copy of the chain's rules, so an auction that nobody heard stays lost.
+**What was left.** No request gave a parent's withdrawals, so an auction that nobody heard stayed lost.
 
 **Three more seeds** failed `available` at d4389a9.
 
@@ -55,4 +55,12 @@ Only slots near the present are kept, since the next run has no pace, and one no
 **On running relays.** `experiments/scenarios/gloas-blackouts.toml` with seed 4401 restarts all five relays in four of nine slots, under 826 bids. Three of those four were sold. In slot 4 the nodes turned to another parent during the outage.
 Its 76 bids got `unknown_parent` and the slot went unsold, so the run fails the rule that a quorum takes bids. The old parent was not served, and no saved bid was lost.
 
-**It is listed as an open bug.** Computing withdrawals from a node's state, or replaying events that are recorded beside each node, has not been built.
+**A node can be asked to build the block.** No request gives the attributes, but a block has them all, and the Beacon API lets anyone have one built with `skip_randao_verification`. That is the node's own word, as an event is.
+It costs the node a block, so a relay asks only after a gap, and only if 300 ms of gossip bring no auction on the node's head. The answer is dropped if the node has spoken since, or built on another root.
+
+`gloas-blackouts` then sold 9 slots of 9 and broke no rule, on seeds 6741 to 6743. The build before left slot 4 unsold on seed 6741, and failed P1.
+The stories are in `recall_test.go`. **No real node has been asked.** Lodestar's own decoders take both requests, and its types have the fields that are read.
+
+**Before genesis** one event ended the watchdog's allowance, so all relays dropped their streams together and missed the first preferences. `TestTheWaitForGenesisIsNoSilenceThoughAnEventCameInIt` covers it.
+
+**What stays open** is a network none of whose nodes builds a block on request, or lists preferences. The relay cannot know, and refuses. `TestAnAuctionThatNobodyHeardTakesBidsThoughNoNodeBuildsABlock` is expected to fail.

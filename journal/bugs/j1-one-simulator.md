@@ -49,5 +49,5 @@ With every Gloas bid made to take stake, 500 random seeds signed 12,926 such hea
 | All but one dead | 0 | 5 | By design |
 | One passes anything, and a builder sends invalid blocks | 3 | 4 | Before, one was signed. Now none is in a header or in gossip, though `top_bid` shows them |
 
-**Open.** A bid is acknowledged on one opinion, so a late second one leaves no header to serve. That is [J4](j4-slow-second-opinion.md).
+**Later.** A bid was acknowledged on one opinion, so a late second one left no header to serve. That was [J4](j4-slow-second-opinion.md).
 J2, D20, X8 and X11 got only their own tests on running relays, and the `change-over` scenario, which sold 8 of 8 slots. E27 has still not been shown on running relays.

@@ -39,24 +39,26 @@ type reorgEvent struct {
 type attributesEvent struct {
 	Version string `json:"version"`
 	Data    struct {
-		Slot          auction.Slot `json:"proposal_slot,string"`
-		ProposerIndex uint64       `json:"proposer_index,string"`
-		ParentRoot    phase0.Root  `json:"parent_block_root"`
-		ParentNumber  uint64       `json:"parent_block_number,string"`
-		ParentHash    phase0.Root  `json:"parent_block_hash"`
-		Payload       struct {
-			Timestamp    math.HexOrDecimal64 `json:"timestamp"`
-			PrevRandao   phase0.Root         `json:"prev_randao"`
-			EngineRandao phase0.Root         `json:"prevRandao"`
-			Withdrawals  []struct {
-				Index           math.HexOrDecimal64 `json:"index"`
-				Validator       math.HexOrDecimal64 `json:"validator_index"`
-				EngineValidator math.HexOrDecimal64 `json:"validatorIndex"`
-				Address         common.Address      `json:"address"`
-				Amount          math.HexOrDecimal64 `json:"amount"`
-			} `json:"withdrawals"`
-		} `json:"payload_attributes"`
+		Slot          auction.Slot      `json:"proposal_slot,string"`
+		ProposerIndex uint64            `json:"proposer_index,string"`
+		ParentRoot    phase0.Root       `json:"parent_block_root"`
+		ParentNumber  uint64            `json:"parent_block_number,string"`
+		ParentHash    phase0.Root       `json:"parent_block_hash"`
+		Payload       payloadAttributes `json:"payload_attributes"`
 	} `json:"data"`
+}
+
+type payloadAttributes struct {
+	Timestamp    math.HexOrDecimal64 `json:"timestamp"`
+	PrevRandao   phase0.Root         `json:"prev_randao"`
+	EngineRandao phase0.Root         `json:"prevRandao"`
+	Withdrawals  []struct {
+		Index           math.HexOrDecimal64 `json:"index"`
+		Validator       math.HexOrDecimal64 `json:"validator_index"`
+		EngineValidator math.HexOrDecimal64 `json:"validatorIndex"`
+		Address         common.Address      `json:"address"`
+		Amount          math.HexOrDecimal64 `json:"amount"`
+	} `json:"withdrawals"`
 }
 
 // attributes lack the proposer's key, which the event does not carry.

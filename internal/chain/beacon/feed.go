@@ -30,8 +30,8 @@ type feed struct {
 	problem string
 	// socket is that of the latest stream whose events have been read.
 	socket atomic.Pointer[eventSocket]
-	// curious wakes the lookups, unsure the questions about payloads, and denied the borrowing of headers.
-	curious, unsure, denied wait.Signal
+	// curious wakes the lookups, unsure the questions about payloads, denied the borrowing of headers, and missed the recall of an auction.
+	curious, unsure, denied, missed wait.Signal
 	// gossipProblem says why the node's proposer preferences are not heard.
 	gossipProblem string
 
@@ -57,13 +57,14 @@ type feed struct {
 func newFeed(node *node) *feed {
 	return &feed{
 		Feed: feeds.New(), node: node, problem: errNew.Error(), unfit: errNew,
-		curious: wait.NewSignal(), unsure: wait.NewSignal(), denied: wait.NewSignal(), dutiesDue: wait.NewSignal(),
+		curious: wait.NewSignal(), unsure: wait.NewSignal(), denied: wait.NewSignal(), missed: wait.NewSignal(), dutiesDue: wait.NewSignal(),
 	}
 }
 
 func (f *feed) wakeLookUps() {
 	f.curious.Raise()
 	f.unsure.Raise()
+	f.missed.Raise()
 }
 
 func (f *feed) rebranch() {
@@ -99,16 +100,20 @@ func (f *feed) apply(network *eth.Network, topic string, data []byte) error {
 		if err := f.checkFork(network, e.Data.Slot, e.Version); err != nil {
 			return err
 		}
-		if network.InGloas(e.Data.Slot) {
-			e.Data.ParentNumber = 0 // or a client that still sends it would open an auction of its own
-		}
-		a := e.attributes()
-		if start := network.SlotStart(a.Slot).Unix(); a.Timestamp != uint64(start) { //nolint:gosec // after genesis
-			return fmt.Errorf("%w: slot %d starts at %d, not %d", errWrongTimestamp, a.Slot, start, a.Timestamp)
-		}
-		a.Proposer = f.keyOf(network, a.Slot, a.ProposerIndex)
-		f.Announce(feeds.Announcement{Opening: a.Opening(), Root: a.ParentRoot, Number: a.ParentNumber})
+		return f.announce(network, e.attributes())
 	}
+	return nil
+}
+
+func (f *feed) announce(network *eth.Network, a eth.Attributes) error {
+	if network.InGloas(a.Slot) {
+		a.ParentNumber = 0 // or a client that still sends it would open an auction of its own
+	}
+	if start := network.SlotStart(a.Slot).Unix(); a.Timestamp != uint64(start) { //nolint:gosec // after genesis
+		return fmt.Errorf("%w: slot %d starts at %d, not %d", errWrongTimestamp, a.Slot, start, a.Timestamp)
+	}
+	a.Proposer = f.keyOf(network, a.Slot, a.ProposerIndex)
+	f.Announce(feeds.Announcement{Opening: a.Opening(), Root: a.ParentRoot, Number: a.ParentNumber})
 	return nil
 }
 

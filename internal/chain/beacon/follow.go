@@ -72,6 +72,7 @@ func (c *Client) Follow(ctx context.Context, report func(auction.FeedView)) {
 		followers.Go(func() { follower.keepFillingIn(ctx) })
 		followers.Go(func() { keepTrying(ctx, f.unsure, follower.confirmPayloads) })
 		followers.Go(func() { keepTrying(ctx, f.denied, follower.borrowAncestors) })
+		followers.Go(func() { keepTrying(ctx, f.missed, follower.recallAuction) })
 		followers.Go(func() { follower.keepDuties(ctx) })
 		followers.Go(func() { follower.keepSchedule(ctx) })
 		followers.Go(func() { follower.keepCheckingFitness(ctx) })
@@ -137,7 +138,8 @@ func (c *Client) untilSilent(ctx context.Context, cause error) (_ context.Contex
 	var socket atomic.Pointer[eventSocket]
 	var heardAt atomic.Int64 // since started
 	started := time.Now()
-	watchdog := time.AfterFunc(silence+max(0, time.Until(c.network.GenesisTime)), func() {
+	allowed := func() time.Duration { return silence + max(0, time.Until(c.network.GenesisTime)) }
+	watchdog := time.AfterFunc(allowed(), func() {
 		if s := socket.Load(); s != nil {
 			s.awaitHandled()
 		}
@@ -147,7 +149,7 @@ func (c *Client) untilSilent(ctx context.Context, cause error) (_ context.Contex
 	})
 	heard = func() {
 		heardAt.Store(int64(time.Since(started)))
-		watchdog.Reset(silence)
+		watchdog.Reset(allowed())
 	}
 	stop = func() {
 		watchdog.Stop()

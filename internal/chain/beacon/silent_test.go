@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,5 +30,19 @@ func TestOnlyANodeThatFollowsTheChainIsToldToSetItsFlags(t *testing.T) {
 			require.Contains(t, client.Status()[1].Problem, "--always-prepare-payload")
 			require.Contains(t, client.Status()[1].Problem, "Nimbus has no such flag")
 		}
+	})
+}
+
+func TestTheWaitForGenesisIsNoSilenceThoughAnEventCameInIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		plan, err := chain.NewPlan(chain.Script{}, 1, time.Now().Add(time.Hour))
+		require.NoError(t, err)
+		ctx, heard, stop := (&Client{network: plan.Network()}).untilSilent(t.Context(), errSilent)
+		defer stop()
+		heard()
+		time.Sleep(time.Until(plan.Slot(2).Start))
+		require.NoError(t, ctx.Err())
+		time.Sleep(plan.Network().SlotDuration)
+		require.Error(t, ctx.Err())
 	})
 }

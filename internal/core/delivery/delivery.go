@@ -130,6 +130,11 @@ func (d *Deliverer) Receive(from host.Route, m message.Message) {
 	case *message.Fetch:
 		reply := &message.Fetched{ReadBack: m.ReadBack}
 		d.SendPayload(from, m.Ref, reply, host.UrgencyOf(reply))
+		if m.ReadBack {
+			d.Send(from, &message.Sending{Ref: m.Ref})
+		}
+	case *message.Sending:
+		d.onSending(m.Ref)
 	case *message.Claim:
 		d.onClaim(from, m)
 	case *message.Claimed:

@@ -15,6 +15,8 @@ const (
 	// choosePatience is how long a quorum is waited for. A relay without one still gives back what it can reach.
 	choosePatience = 500 * time.Millisecond
 	maxReadBacks   = 64
+	// A holder that is sending has sendPatience, and payloadPatience for each read-back that shares this relay's link, up to sendingLimit.
+	sendPatience, payloadPatience, sendingLimit = time.Second, 400 * time.Millisecond, 10 * time.Second
 )
 
 var (
@@ -32,6 +34,8 @@ type readBack struct {
 	nth    int
 	chosen *auction.Bid
 	fetch  fetch
+	// Until awaitUntil, a holder is sending and no other is asked.
+	awaitUntil time.Duration
 }
 
 func (r *readBack) isChosen(bid *auction.Bid) bool { return r.chosen != nil && isSame(bid, r.chosen) }
@@ -62,6 +66,8 @@ func (d *Deliverer) advanceReadBack(r *readBack) (finished bool) {
 	switch s := r.search; {
 	case r.fetch.bid != nil:
 		d.Emit(host.Answer{Request: r.request, Bid: r.fetch.bid})
+	case r.awaitUntil != 0 && !d.Due(r.awaitUntil):
+		return false
 	case d.heardAll(s) && len(s.bids) < max(r.nth, 1):
 		// Voters that have restarted are never sure of old slots, so a read-back takes
 		// their word. A proposer must not: it would give up its slot.
@@ -77,6 +83,16 @@ func (d *Deliverer) advanceReadBack(r *readBack) (finished bool) {
 		return false
 	}
 	return true
+}
+
+// onSending waits for a holder that has taken a Fetch. Each further one would send the whole payload over the same link.
+func (d *Deliverer) onSending(ref auction.Ref) {
+	patience := sendPatience + time.Duration(len(d.readBacks))*payloadPatience
+	for _, r := range d.readBacks {
+		if r.chosen != nil && r.chosen.Ref() == ref {
+			r.awaitUntil = min(d.Now+patience, r.search.question.Asked.At+sendingLimit)
+		}
+	}
 }
 
 // choose returns the bid to read back, or nil if it is too soon to say.

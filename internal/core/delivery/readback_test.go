@@ -15,7 +15,7 @@ func TestAHolderSendsAReadBackAfterBidsAndASignedBlocksPayloadBeforeThem(t *test
 		b.Begin(b.Now, b.Wall, b.NetworkTime)
 		b.Receive(host.Direct(3), &message.Fetch{Ref: bidOf(1).Ref(), ReadBack: readBack})
 		effects := b.Finish(b.Receive)
-		require.Len(t, effects, 1)
+		require.Len(t, effects, map[bool]int{true: 2, false: 1}[readBack], "a read-back is told that it is on its way")
 		send, _ := effects[0].(host.SendPayload)
 		require.Equal(t, want, send.Urgency)
 		require.Equal(t, want, host.UrgencyOf(send.Message), "and so does a relay that forwards it")

@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-var _ = kinds.Add(&SignedBlock{}, &Locate{}, &Located{}, &Fetch{}, &Fetched{}, &Claim{}, &Claimed{}, &ClaimVote{}, &Serving{}, &Noted{}, &PublishFor{}, &Published{}, &Testimony{})
+var _ = kinds.Add(&SignedBlock{}, &Locate{}, &Located{}, &Fetch{}, &Fetched{}, &Claim{}, &Claimed{}, &ClaimVote{}, &Serving{}, &Noted{}, &PublishFor{}, &Published{}, &Testimony{}, &Sending{})
 
 // SignedBlock is a blinded block that bears the signature of its auction's proposer.
 // As a message, it asks a holder of the payload to deliver the block too.
@@ -107,6 +107,9 @@ type Fetch struct {
 	// ReadBack is set if it is for a builder, and so for no auction or proposer.
 	ReadBack bool
 }
+
+// Sending answers a read-back's Fetch at once, since the payload may be long in coming.
+type Sending struct{ Ref auction.Ref }
 
 // Fetched travels with a payload that was asked for.
 type Fetched struct {

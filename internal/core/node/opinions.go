@@ -22,4 +22,8 @@ type forOpinions struct{ n *Node }
 func (v forOpinions) Holders(slot auction.Slot) placement.Placement {
 	return v.n.replication.Choose(slot)
 }
+func (v forOpinions) Seconded()                       { v.n.replication.Seconded() }
 func (v forOpinions) TellFollowers(m message.Message) { v.n.gossip.TellFollowers(m) }
+
+func (v forReplication) Seconded(bid *auction.Bid) bool          { return v.n.opinions.Backs(bid) }
+func (v forReplication) SeekSecond(bid *auction.Bid, again bool) { v.n.opinions.Seek(bid, again) }

@@ -3,9 +3,9 @@
 // A signed bid of stake is a debt, whatever its block turns out to be. So its header is given out only once the simulators
 // of two regions have run the block and passed it. Being valid counts for neither, since a relay skips a run that another has made.
 //
-// The bid's path waits for none of this. As an entry relay's run starts, it asks the nearest holder in another region for the second,
-// and each tells every voter. If that fails, a relay that needs the bid asks all the holders. Opinions are kept in memory alone,
-// since a lost one can be formed again.
+// As an entry relay's run starts, it asks the nearest holder in another region for the second, and each tells every voter.
+// The bid is stored meanwhile, but enters no register without both. If that fails, the entry relay asks all the holders, as does any
+// relay that needs the bid. Opinions are kept in memory alone, since a lost one can be formed again.
 package opinions
 
 import (
@@ -51,6 +51,8 @@ type Node interface {
 	// Holders returns those of a bid that enters here.
 	Holders(auction.Slot) placement.Placement
 	TellFollowers(message.Message)
+	// Seconded says that one more bid is backed.
+	Seconded()
 }
 
 // Backing says which bids have the opinions that they need. It never changes, so any goroutine may read it.
@@ -83,6 +85,8 @@ type Panel struct {
 	cases map[auction.Hash]*trial
 	// leaders are the bids that lead their auctions, and lack an opinion.
 	leaders []*auction.Bid
+	// entered are the bids that entered here, and lack one.
+	entered []*auction.Bid
 }
 
 // trial is what a relay knows of one bid's opinions.
@@ -115,13 +119,36 @@ func (p *Panel) Running(bid *auction.Bid) {
 	if p.Backs(bid) {
 		return
 	}
-	var nearest []roster.RelayID
-	for _, group := range p.node.Holders(bid.Key.Slot) {
+	nearest := p.seconder(bid.Key.Slot)
+	p.Broadcast(nearest, &message.Judge{Bid: *bid, Run: true})
+}
+
+// seconder returns the nearest holder in another region, if there is one.
+func (p *Panel) seconder(slot auction.Slot) (nearest []roster.RelayID) {
+	for _, group := range p.node.Holders(slot) {
 		if p.Roster.RegionOf(group[0]) != p.Self.Region && (nearest == nil || p.RoundTripTo(group[0]) < p.RoundTripTo(nearest[0])) {
 			nearest = group[:1]
 		}
 	}
-	p.Broadcast(nearest, &message.Judge{Bid: *bid, Run: true})
+	return nearest
+}
+
+// Seek follows each try to store a bid that entered here. If it is tried again, voters may lack only the news of its opinions.
+func (p *Panel) Seek(bid *auction.Bid, again bool) {
+	if p.staked == nil || !p.staked(bid) {
+		return
+	}
+	question := questionOf(bid)
+	t := p.trialOf(bid.Key.Slot, question)
+	if again && p.MayServe(bid) {
+		p.Broadcast(p.Roster.AllVoters(), &message.Judged{Slot: t.slot, Question: question, By: t.by})
+	} else if t.rounds == 0 {
+		wait := patience
+		for _, id := range p.seconder(t.slot) {
+			wait += p.RoundTripTo(id)
+		}
+		t.rounds, t.nextRound, p.entered = 1, p.After(wait), append(p.entered, bid)
+	}
 }
 
 // Ran takes the verdict of this relay's own simulator.
@@ -148,6 +175,7 @@ func (p *Panel) merge(m *message.Judged) {
 	maps.Copy(backed, p.backed)
 	p.backed = backed
 	p.node.TellFollowers(&message.Judged{Slot: m.Slot, Question: m.Question, By: t.by})
+	p.node.Seconded()
 	p.WakeAt(p.Now) // a proposer may be waiting
 }
 
@@ -193,11 +221,12 @@ func (p *Panel) Leads(bid *auction.Bid) {
 	}
 }
 
-// Tick asks again for the leaders' opinions.
+// Tick asks again for the opinions that are late.
 func (p *Panel) Tick() {
-	p.leaders = slices.DeleteFunc(p.leaders, func(bid *auction.Bid) bool {
+	settled := func(bid *auction.Bid) bool {
 		return bid.Key.Slot < p.window.Oldest() || p.trialOf(bid.Key.Slot, questionOf(bid)).rounds > leaderRounds || p.MayServe(bid)
-	})
+	}
+	p.leaders, p.entered = slices.DeleteFunc(p.leaders, settled), slices.DeleteFunc(p.entered, settled)
 }
 
 // Forget drops the slots that have left the window.

@@ -124,6 +124,7 @@ func (r *Replicator) attempted(x *replication, holders placement.Placement) {
 	voted, durable := x.votes.Unexpired(r.Now), r.durable(x)
 	r.Canvass(ask, func(voter roster.RelayID) bool { return durable && voted(voter) }, x.retries > 0)
 	r.noteInFlight(x.facts)
+	r.node.SeekSecond(x.Bid, x.retries > 0)
 
 	wait := r.Peers.MajorityRoundTrip(r.Now)
 	for _, group := range holders {

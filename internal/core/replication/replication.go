@@ -83,6 +83,9 @@ type Node interface {
 	WhyNotAcknowledge(auction.Key) *auction.Refusal
 	// Asked reports whether proposers may be asking for headers.
 	Asked() bool
+	// Seconded reports whether a bid needs no further simulator's opinion. SeekSecond sees that it gets one, and that the voters hear.
+	Seconded(*auction.Bid) bool
+	SeekSecond(bid *auction.Bid, again bool)
 }
 
 // Counts are totals of the bids that entered at this relay, and of the copies that it sent to finish others.
@@ -112,6 +115,8 @@ type Replicator struct {
 	facts    map[auction.Hash]*facts
 	inFlight []*facts
 	owed     []owedVote
+	// unseconded are stored, and wait for an opinion.
+	unseconded []*facts
 }
 
 // New returns a replicator, which expects payloads to travel at the given rate.
@@ -149,6 +154,7 @@ func (r *Replicator) Tick() {
 func (r *Replicator) Forget() {
 	maps.DeleteFunc(r.facts, func(_ auction.Hash, f *facts) bool { return f.slot < r.window.Oldest() })
 	r.inFlight = slices.DeleteFunc(r.inFlight, func(f *facts) bool { return f.slot < r.window.Oldest() })
+	r.unseconded = slices.DeleteFunc(r.unseconded, func(f *facts) bool { return f.slot < r.window.Oldest() })
 }
 
 // Tasks counts the replications and writes in hand.

@@ -52,6 +52,10 @@ func newRelay(id roster.RelayID) *relay {
 
 func (*relay) WhyNotAcknowledge(auction.Key) *auction.Refusal { return nil }
 
+func (*relay) Seconded(*auction.Bid) bool { return true }
+
+func (*relay) SeekSecond(*auction.Bid, bool) {}
+
 func (*relay) Asked() bool { return true }
 
 func (*relay) Vote(auction.Key) bool { return true }

@@ -130,8 +130,9 @@ func (r *Replicator) mergeIfStored(f *facts) {
 	}
 	id := f.bid.StepID()
 	if r.stamps.Held(id, f.receipts.Regions()); len(f.receipts) >= r.Roster.Majority() {
-		r.noteLanded(f)
-		r.node.Merge(f.bid, r.stamps.VisibleFrom(id))
+		if r.noteLanded(f); r.isSeconded(f) {
+			r.node.Merge(f.bid, r.stamps.VisibleFrom(id))
+		}
 	}
 }
 

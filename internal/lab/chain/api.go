@@ -42,6 +42,8 @@ func (s *Server) Handler() http.Handler {
 	mux.HandleFunc("GET /eth/v1/beacon/states/{state}/committees", s.getCommittees)
 	mux.HandleFunc("GET /eth/v2/beacon/pool/attestations", s.getPooledVotes)
 	mux.HandleFunc("GET /eth/v2/debug/fork_choice", s.getForkChoice)
+	mux.HandleFunc("GET /eth/v3/validator/blocks/{slot}", s.produceBlock)
+	mux.HandleFunc("POST /eth/v4/validator/blocks/{slot}", s.produceBlock)
 	mux.HandleFunc("GET /eth/v1/events", s.streamEvents)
 	mux.HandleFunc("POST /eth/v2/beacon/blocks", s.publish)
 	mux.HandleFunc("GET /eth/v2/beacon/blocks/{id}", s.getBlock)

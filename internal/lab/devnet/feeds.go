@@ -50,8 +50,8 @@ func (d *Devnet) openSimulators() error {
 	if d.Simulator != "" || d.Scenario.Relay.SimulatorDelay.Duration == 0 && !d.Scenario.Chain.HasStake() && !d.Undeposited {
 		return nil
 	}
-	for range d.Scenario.Network.Regions {
-		simulator, err := d.newSimulator()
+	for region := range d.Scenario.Network.Regions {
+		simulator, err := d.newSimulator(time.Duration(min(region, 1)) * d.Scenario.Relay.SimulatorLag.Duration)
 		if err != nil {
 			return err
 		}
@@ -65,13 +65,13 @@ func (d *Devnet) openSimulators() error {
 	return nil
 }
 
-func (d *Devnet) newSimulator() (http.Handler, error) {
+func (d *Devnet) newSimulator(lag time.Duration) (http.Handler, error) {
 	if d.engine != nil {
 		return d.engine.Simulator()
 	}
 	settings := d.Scenario.Relay
 	return chain.Simulator{
-		Delay: settings.SimulatorDelay.Duration, Capacity: chain.NewCapacity(settings.SimulatorCapacity), Network: d.simulated.Load, Lists: settings.SimulatorLists,
+		Delay: settings.SimulatorDelay.Duration + lag, Capacity: chain.NewCapacity(settings.SimulatorCapacity), Network: d.simulated.Load, Lists: settings.SimulatorLists,
 	}, nil
 }
 

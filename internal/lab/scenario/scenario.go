@@ -59,6 +59,8 @@ type RelaySettings struct {
 	ReplaceAfter   *tomlfile.Duration `toml:"replace_after,omitempty"`
 	// SimulatorDelay, if set, is the time that a mock simulator takes for each block.
 	SimulatorDelay tomlfile.Duration `toml:"simulator_delay"`
+	// SimulatorLag is how much longer the mock takes in every region but the first.
+	SimulatorLag tomlfile.Duration `toml:"simulator_lag"`
 	// SimulatorCapacity is how many blocks each region's mock runs at once without slowing.
 	SimulatorCapacity int `toml:"simulator_capacity"`
 	// SimulatorLists is how many lists of requests a mock knows.
@@ -191,6 +193,7 @@ func (s *Scenario) validate(files tomlfile.Layers) error {
 	files.Require(s.Relay.BulkMbit > 0, "relay.bulk_mbit", "must be at least 1")
 	files.Require(slices.Contains([]int{5, 7, 9}, s.Relay.SimulatorLists), "relay.simulator_lists", "must be 5, 7 or 9")
 	files.Require(s.Relay.SimulatorCapacity > 0, "relay.simulator_capacity", "must be at least 1")
+	files.Require(s.Relay.SimulatorLag.Duration >= 0, "relay.simulator_lag", "must not be negative")
 	files.Require(s.Relay.SimulatorDelay.Duration >= 0, "relay.simulator_delay", "must not be negative")
 	files.Require(s.Relay.ReplaceAfter == nil || s.Relay.ReplaceAfter.Duration >= config.MinReplaceAfter, "relay.replace_after", "must be at least %v", config.MinReplaceAfter)
 	files.Require(!s.Terms || s.Chain.ExecutedGas == 0, "terms", "needs made-up blocks, so chain.executed_gas must be 0")

@@ -20,6 +20,8 @@ type feed struct {
 	held                                []news
 	// unvouching is set if its holding a block proves nothing.
 	unvouching bool
+	// buildless is set if it builds no block when asked.
+	buildless bool
 	// rejects is the share of valid blocks that it rejects while it lags.
 	rejects float64
 	// busyUntil keeps the news in order.
@@ -27,8 +29,10 @@ type feed struct {
 	// changedAt is when it last told a process anything, or stopped.
 	changedAt time.Duration
 
-	head   *chainBlock
-	blocks map[auction.Hash]*chainBlock
+	head *chainBlock
+	// buildsOn is its last announcement.
+	buildsOn auction.Key
+	blocks   map[auction.Hash]*chainBlock
 	// withheld has the auctions whose payload it builds without, and unheardSince when it began to, if no process heard.
 	withheld     map[auction.Key]bool
 	unheardSince map[auction.Key]time.Duration
@@ -76,6 +80,7 @@ func (r *relay) turnTo(key auction.Key) {
 	if b := w.chain.on[key].chainBlock; !from.descendsFrom(b) {
 		f.head = b
 	}
+	f.buildsOn = key
 	for b := f.head; b != nil && f.blocks[b.root] == nil; b = b.parent {
 		f.blocks[b.root] = b
 	}
@@ -94,6 +99,9 @@ func (r *relay) turnTo(key auction.Key) {
 	}
 }
 
+// buildTime is how long a node takes to build a block.
+const buildTime = 100 * ms
+
 // following does for a process what package beacon does.
 type following struct {
 	set  feeds.Set
@@ -108,6 +116,8 @@ type following struct {
 	asking bool
 	// confirming is the same for questions about payloads.
 	confirming bool
+	// recalling is the same for a block that the node builds.
+	recalling bool
 	// borrowed is the last header that other relays were asked for.
 	borrowed   auction.Hash
 	borrowedAt time.Duration
@@ -232,6 +242,34 @@ func (p *process) observe() {
 		p.world.after(f.dice.upTo(ms/2), func() { p.run(func() { p.lookUpBlocks(wanted) }) })
 	}
 	p.confirmPayloads()
+	p.recallAuction()
+}
+
+// recallAuction has the node build a block, which tells what its last announcement did.
+func (p *process) recallAuction() {
+	w, f := p.world, &p.following
+	if _, unheard := f.set.Unheard(f.feed, p.feed.buildsOn.Slot); !unheard || f.recalling || p.feed.buildless || p.feed.blockless.active() {
+		return
+	}
+	f.recalling = true
+	w.after(feeds.PeersFirst, func() {
+		p.run(func() {
+			key, head := p.feed.buildsOn, p.feed.head
+			q, unheard := f.set.Unheard(f.feed, key.Slot)
+			if f.recalling = unheard && f.open; !f.recalling {
+				return
+			}
+			w.after(buildTime, func() {
+				p.run(func() {
+					p.catchUp()
+					if f.recalling = false; f.feed.Answers(q, w.chain.on[key].named) {
+						w.count("chain: an auction is recalled")
+						p.readEvents(key, head, head)
+					}
+				})
+			})
+		})
+	})
 }
 
 func (p *process) lookUpBlocks(roots []auction.Hash) {

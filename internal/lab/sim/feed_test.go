@@ -129,6 +129,7 @@ func TestAHashIsNotCalledAbandonedBeforeAnotherParentIsAnnounced(t *testing.T) {
 		twin := s.rivalOf(s.open(1))
 		s.runFor(staleLimit)
 		for _, r := range s.relays {
+			r.feed.buildless = true
 			s.breakStream(r, 100*ms)
 		}
 		s.reorg(twin)

@@ -1,6 +1,8 @@
 package sim
 
 var deliveryMutants = []mutant{
+	{"a read-back waits for a holder that is sending", Available, "delivery/delivery.go", "d.onSending(m.Ref)", ""},
+	{"a read-back allows for the others on its link", Available, "delivery/readback.go", " + time.Duration(len(d.readBacks))*payloadPatience", ""},
 	{"deadlines follow the length of slots", Delivered, "node/node.go", "h.Cadence = config.Cadence", ""},
 	{"a doubted block needs votes", Secret, "delivery/watch.go", " && (known.Supported || !known.Doubted)", ""},
 	{"a doubted block's votes are looked for", Revealed, "delivery/watch.go", "(known.Doubted || !d.mayRelease(known.Block))", "!d.mayRelease(known.Block)"},

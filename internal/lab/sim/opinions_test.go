@@ -46,10 +46,11 @@ func (s story) signedAt(r *relay, key auction.Key) (b *bid, waited time.Duration
 	return b, waited
 }
 
-func TestNoBlockIsSignedForOnOneSimulatorsWord(t *testing.T) {
+// An earlier release saved bids on one opinion, and its checkpoints may have them.
+func TestNoBlockIsSignedForThoughItWasSavedOnOneSimulatorsWord(t *testing.T) {
 	tellOfStake(t, func(s story, key auction.Key) {
-		// Two relays of one region are one opinion.
-		s.stake(key, 1, roster.Regions(0).With(usEast), s.follower(usEast), s.voters(usEast)[1])
+		b := s.save(key, 1, usEast)
+		b.staked, b.foolsOnly = true, roster.Regions(0).With(usEast)
 		s.runFor(staleLimit)
 		for region := range s.roster.Regions() {
 			signed, _ := s.signedAt(s.follower(region), key)
@@ -57,6 +58,26 @@ func TestNoBlockIsSignedForOnOneSimulatorsWord(t *testing.T) {
 		}
 		// No right answer is left: the bid is firm and acknowledged, so P2 forbids a lower one.
 		s.violations = slices.DeleteFunc(s.violations, func(v Violation) bool { return v.Property == Available })
+	})
+}
+
+func TestNoBlockIsSignedForOnOneSimulatorsWord(t *testing.T) {
+	tellOfStake(t, func(s story, key auction.Key) {
+		sound := s.stake(key, 1, 0, s.follower(usEast))
+		// Two relays of one region are one opinion.
+		flawed := s.newBid(key, 3, 1)
+		flawed.staked, flawed.foolsOnly = true, roster.Regions(0).With(usEast)
+		s.offer(flawed, s.follower(usEast))
+		s.offer(flawed, s.voters(usEast)[1])
+		s.runWhile(func() bool { return !flawed.acked() && flawed.refusal == nil })
+		s.runFor(staleLimit)
+		require.False(t, flawed.acked())
+		// The check takes it for a sound bid.
+		s.violations = slices.DeleteFunc(s.violations, func(v Violation) bool { return v.Property == Available })
+		for region := range s.roster.Regions() {
+			signed, _ := s.signedAt(s.follower(region), key)
+			require.Same(t, sound, signed)
+		}
 		better := s.stake(key, 2, 0, s.follower(usEast))
 		s.runFor(staleLimit)
 		signed, _ := s.signedAt(s.follower(tokyo), key)
@@ -71,7 +92,15 @@ func TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting(t *testing.T) {
 			tellOfStake(t, func(s story, key auction.Key) {
 				s.evenRuns = even
 				for entry := range s.roster.Regions() {
-					b := s.stake(key, uint64(entry)+1, 0, s.follower(entry))
+					start := s.now
+					s.save(key, 2*uint64(entry)+1, entry)
+					plain := s.now - start
+					s.runFor(staleLimit)
+					start = s.now
+					b := s.stake(key, 2*uint64(entry)+2, 0, s.follower(entry))
+					if took := s.now - start; took > plain+after+50*ms { // the verdict reaches voters by way of the second region
+						s.violate(Available, "stake was saved in %v, and a plain bid in %v", took, plain)
+					}
 					s.runFor(after)
 					for _, r := range s.relays {
 						signed, waited := s.signedAt(r, key)
@@ -122,7 +151,10 @@ func TestStakeIsSoldThoughEveryRelayHasForgottenItsOpinions(t *testing.T) {
 			s.stop(r, crash, 100*ms)
 		}
 		s.runFor(2 * time.Second)
-		signed, _ := s.signedAt(s.follower(tokyo), key)
+		signed, waited := s.signedAt(s.follower(tokyo), key)
 		require.Same(t, b, signed)
+		if waited > 10*ms {
+			s.violate(Available, "a proposer waited %v for opinions that the voters could have sought", waited)
+		}
 	})
 }

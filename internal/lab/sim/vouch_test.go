@@ -92,15 +92,22 @@ func TestNothingIsServedOnAParentThatADeepReorgTookWhileNobodyListened(t *testin
 }
 
 func TestNothingIsServedOnAPayloadThatWasWithheldWhileEveryRelayWasDown(t *testing.T) {
-	tell(t, func(s story) {
-		full, empty := s.openInGloas()
-		s.reorg(full)
-		s.save(full, 9, usEast)
-		stopping(crash).strike(s.world, everyone, 120*ms)
-		s.reorg(empty)
-		s.runFor(time.Second)
-		s.noneServes(full)
-	})
+	for name, buildless := range map[string]bool{"nodes build blocks": false, "they do not": true} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s story) {
+				for _, r := range s.relays {
+					r.feed.buildless = buildless
+				}
+				full, empty := s.openInGloas()
+				s.reorg(full)
+				s.save(full, 9, usEast)
+				stopping(crash).strike(s.world, everyone, 120*ms)
+				s.reorg(empty)
+				s.runFor(time.Second)
+				s.noneServes(full)
+			})
+		})
+	}
 }
 
 func TestAPayloadIsServedAfterAnOutageOnceANodeAnnouncesItUnderAWrongRoot(t *testing.T) {
