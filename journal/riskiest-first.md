@@ -27,6 +27,8 @@ With one disk lost every page is alike, and nothing is listed twice.
 
 On one core the new build's three runs failed P5, one of them P4 too, and the old build's passed. They ran at different times on a busy machine. Run side by side on two of those seeds, both builds failed P1's rule of best bids and P5, from slot 1 on, before any wipe.
 
+Retention's stall was not seen again on running relays. On busy cores the load's bursts had gaps, and with 6 s of `retention` the fullest disk stayed under 39 MB before and 33 after, on seed 6774. `TestRetentionAndOtherCopiesGoOnUnderUnbrokenBidding` has a burst with none.
+
 ## What 2 s cannot cover
 
 - A link carries 70% of its `bulk_mbit`. With three copies of each bid, a wipe puts days of history at two copies, and that takes hours in any order. Such a refill no longer pauses for bursts.
