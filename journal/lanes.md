@@ -59,6 +59,8 @@ So those runs miss both the 320 ms and the 0.5%. A run of `replacing-osprey` the
 
 About 4,100 fresh seeds with replaceable bids broke P7 in none. Three answers were excused for wrong network time, before old dates stopped counting as proof. Two seeds failed other checks, for [dropped terms](bugs/n-dropped-terms.md) and [a burst of notices](bugs/n20-burst-of-notices.md).
 
+[Many builders](many-builders.md) has how lanes are kept and gossiped now.
+
 ## Not built
 
 - Gossip that names lanes' steps. A reply carries the whole header of each lane's top that its asker lacked. With 18 to 20 builders on five running relays, replies of over a packet had 8.7 KB at the median and up to 25.6 KB, where firm bids' had 2.5 and 4.7.

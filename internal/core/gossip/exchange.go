@@ -63,7 +63,11 @@ func (g *Gossip) OnPull(from host.Route, pull *message.Pull) {
 }
 
 func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
+	if g.awaitsLargeReply(to, pull) {
+		return
+	}
 	state := g.describe(pull, to.Peer, pull.Depth)
+	g.noteReply(to, pull, state)
 	state.Notices = g.host.Notices.PageFor(pull.Notices)
 	for i := range state.Freshness {
 		state.Freshness[i].From = max(state.Freshness[i].From, state.Notices.From)

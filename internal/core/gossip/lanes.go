@@ -1,11 +1,13 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -31,6 +33,8 @@ type laneGossip struct {
 	adopted    uint64
 	lanesHeard map[roster.RelayID]lanesHeard
 	kept       kept
+	// large are the latest large replies.
+	large []largeReply
 }
 
 // mergeInLane takes in a replaceable bid that most regions hold, or a cut.
@@ -149,5 +153,40 @@ func (g *Gossip) describeLanes(pull *message.Pull, depth register.Depth, state *
 		for _, step := range missing {
 			state.Steps = append(state.Steps, g.describeStep(step))
 		}
+	}
+}
+
+// A relay that has started, or hears nothing, pulls many times before a large reply reaches it. Answering each would starve its peers.
+const (
+	// largeSize is in cuts, and is about 32 KB.
+	largeSize = 512
+	largeRest = 300 * time.Millisecond
+)
+
+type largeReply struct {
+	asker
+	at time.Duration
+}
+
+// asker is a run of a relay that has heard the lanes as far as a stamp, and the way by which it pulls.
+type asker struct {
+	route host.Route
+	boot  uint64
+	has   message.Stamp
+}
+
+func askerOf(route host.Route, pull *message.Pull) asker {
+	return asker{route, pull.Asked.Boot, *cmp.Or(pull.HasLanes, &message.Stamp{})}
+}
+
+// awaitsLargeReply reports whether a pull was sent before such a reply had come.
+func (g *Gossip) awaitsLargeReply(from host.Route, pull *message.Pull) bool {
+	g.large = slices.DeleteFunc(g.large, func(r largeReply) bool { return g.host.Now-r.at >= largeRest })
+	return slices.ContainsFunc(g.large, func(r largeReply) bool { return r.asker == askerOf(from, pull) })
+}
+
+func (g *Gossip) noteReply(to host.Route, pull *message.Pull, state *message.State) {
+	if sizeOfLanes(state) >= largeSize {
+		g.large = append(g.large, largeReply{askerOf(to, pull), g.host.Now})
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 )
@@ -60,4 +61,32 @@ func TestACeilingFromAReleasesCheckpointReachesEveryRelay(t *testing.T) {
 	for _, r := range n.relays {
 		require.True(t, r.window.Ceilings(key, builderOf(1)).Has(ceiling))
 	}
+}
+
+func TestARelayThatHearsNothingIsNotSentTheLanesForEachPull(t *testing.T) {
+	n, key := newNetwork(), bidOf(1).Key
+	n.run(time.Second)
+	large := 0
+	n.lost = func(l letter) bool {
+		state, is := l.message.(*message.State)
+		if is && len(state.Cuts) > 0 {
+			large++
+		}
+		return is
+	}
+	batch := message.Batch{Origin: 1}
+	for i := range 3000 {
+		batch.Cuts = append(batch.Cuts, message.Cut{Builder: builderOf(i), Sequence: 2})
+	}
+	n.do(0, func(r *relay) {
+		r.MergeCuts(&message.Batches{Key: key, Batches: []message.Batch{batch}})
+		for range 10 {
+			r.OnPull(host.Direct(1), &message.Pull{})
+		}
+	})
+	n.run(time.Millisecond)
+	require.Equal(t, 1, large)
+	n.lost = func(letter) bool { return false }
+	n.run(time.Second)
+	require.NotNil(t, n.relays[1].window.Lanes(key).Of(builderOf(0)).Top())
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"reflect"
+	"strconv"
 	"testing"
 	"time"
 
@@ -58,6 +59,10 @@ func TestNoBidOfACrowdComesBack(t *testing.T) {
 			s.partition(in(tokyo, euNorth), 200*ms)
 			s.runFor(1500 * ms)
 		},
+		"rounds are lost here and there": func(s story) {
+			s.storm(weather{loss: 0.5, kinds: []reflect.Type{reflect.TypeFor[*message.Cuts](), reflect.TypeFor[*message.State]()}}, 2200*ms)
+			s.runFor(3 * time.Second)
+		},
 		"no cut is pushed": func(s story) {
 			s.storm(weather{loss: 1, kinds: []reflect.Type{reflect.TypeFor[*message.Batches]()}}, 4*time.Second)
 			s.runFor(2500 * ms)
@@ -73,6 +78,7 @@ func TestNoBidOfACrowdComesBack(t *testing.T) {
 				fault(s)
 				s.comeLate(append(replaced, stale), s.follower(tokyo))
 				for _, b := range replaced {
+					require.NotNil(t, b.refusal)
 					require.Equal(t, auction.StaleSequence, b.refusal.Code)
 				}
 				s.settleOn(key, leader)
@@ -81,4 +87,45 @@ func TestNoBidOfACrowdComesBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One voter with a whole checkpoint would make good what the rest had lost. So there are few, and they crash after different numbers of votes.
+func TestNoBidOfACrowdComesBackFromCheckpointsThatContinueOthers(t *testing.T) {
+	three := shape{slotDuration: 12 * time.Second, linkPercent: 100}
+	for site := range 3 {
+		three.regions = append(three.regions, region{site: site, voters: 1, followers: 1})
+	}
+	for more := range 3 {
+		t.Run(strconv.Itoa(more), func(t *testing.T) {
+			tellOn(t, three, func(s story) {
+				key := s.open(1)
+				floor, replaced := s.save(key, 50, euWest), s.crowd(key, 300)
+				s.runFor(2500 * ms)
+				for range 2 * more {
+					s.replace(key, 1, 2, s.follower(usEast))
+				}
+				for _, r := range s.relays {
+					s.stop(r, crash, 10*ms)
+				}
+				s.runFor(1500 * ms)
+				s.comeLate(replaced, s.follower(usEast))
+				s.settleOn(key, floor)
+			})
+		})
+	}
+}
+
+// No cut or echo tells of it, since its replacement was stored in time and does not lead.
+func TestARelayLearnsOfARunnerUpThatWasReplacedWhileItWasCutOff(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		key := s.open(1)
+		s.store(key, 100, 2, s.follower(usEast))
+		s.settleOn(key, s.store(key, 200, 3, s.follower(usEast)))
+		s.partition(in(tokyo), time.Second)
+		runnerUp := s.store(key, 101, 2, s.follower(usEast))
+		s.runFor(2 * time.Second)
+		s.bar(3)
+		s.pester(everyone, key, time.Second)
+		s.settleOn(key, runnerUp)
+	})
 }

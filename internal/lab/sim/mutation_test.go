@@ -58,9 +58,10 @@ var stories = map[string]string{
 	"a root is a parent of its own only on a quorum's word":     "TestALateBlocksParentIsNotSoldOnOneNodesWrongAttributes",
 	"a reply has the batches that its asker lacks":              "TestNoBidOfACrowdComesBack",
 	"a run of batches has no gap":                               "TestNoBidOfACrowdComesBack",
+	"a reply has each lane that has changed since the last":     "TestARelayLearnsOfARunnerUpThatWasReplacedWhileItWasCutOff",
 	"a batch keeps the cuts that nothing has passed":            "TestNoBidOfACrowdComesBack",
 	"a lane that rests is not forgotten":                        "TestNoBidOfACrowdComesBack",
-	"a checkpoint keeps the cuts of the one that it continues":  "TestNoBidOfACrowdComesBack",
+	"a checkpoint keeps the cuts of the one that it continues":  "TestNoBidOfACrowdComesBackFromCheckpointsThatContinueOthers",
 	"a checkpoint keeps the steps of the one that it continues": "TestNoBidOfACrowdComesBack",
 
 	"a refusal with no room for a ceiling is not final":    "TestARefusedLoweringEndsABidOnAParentThatOnlyItsOwnRelayKnows",
