@@ -39,3 +39,9 @@ No profile has divided that up, and no run on separate machines has confirmed it
 | Count a pledge's staged copies, while its blobs are checked | Not built. Only 1 to 2% of uploads wait for that |
 | Leave beaten lanes out of a pull | Not built. A relay of an earlier release would answer every pull with all of them |
 | Simulate only some of a burst's pledges | Not built. It would save the most work, but delays acknowledgements, and more blocks would be sold before their verdicts |
+
+## Since lanes are gossiped by their changes
+
+A pull no longer names every lane. In four slots on 15 simulated fast relays, p50 and p99 were 176 and 225 with no simulator, 226 and 273 with one of 90 ms, and 188 and 247 with collateral too.
+So collateral gains where cores are not short. It launched 119 bids a slot against 94, and a dated header took 58 ms at p99 against 9, since a pledge is echoed only once it is stored.
+It cannot gain on full cores while each pledge is encoded, stored twice and announced twice. It has not been timed again on running relays.

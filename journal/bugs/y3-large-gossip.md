@@ -47,3 +47,5 @@ Each figure is one run, with about 740 header requests. The runs on four cores h
 With four builders a lowered bid was gone in 237 ms at the median, against 220, in one run each.
 
 **What remains.** With all five relays on one core and 1,000 bids a second, 19 headers were refused, where 454 had been. Firm bids had 0 and 6. Replies with whole headers are the likely difference.
+
+Gossip now has [only the lanes that have changed](../many-builders.md). In one run on one core no header was refused, but 13 of 730 took over 200 ms.
