@@ -19,7 +19,6 @@ Testers (models) found these to be worse than in an earlier build. None was trac
 
 | Where | What |
 |---|---|
-| All-new bids of 3 MB on 15 relays, while every disk in two nearby regions failed, at 8188f308 | In two runs of two, a bid was still not stored when it was outbid 1.2 s later. The first run was on crowded cores. v0.6.1 took 525 ms, in one run, and a slot with no fault took 230. No promise was broken. `stillAtWork` and `seemsQueued` in `core/replication` are suspected. It is slot 4 of `tollgate devnet --scenario experiments/scenarios/large-bids-bad-disks.toml --seed 1` |
 | Random faults on links of up to 250 ms | No relay answered 18 of 654 rounds, and 27 of 670, where v0.6.1 left 3 of 676 and 13 of 665. No more slots went unsold. That was before dates allowed for jitter, and was not run again ([the check](independent-check-agreement.md)) |
 | Staked bids with healthy simulators | A bid took 234 ms to be everywhere at the median, where it had taken 195 ([J4](bugs/j4-slow-second-opinion.md)) |
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -49,7 +48,9 @@ func TestALargeBidGoesElsewhereAtOnceWhenTwoRegionsDisksFail(t *testing.T) {
 			s.offer(b, s.follower(usEast))
 			s.runFor(3 * time.Second)
 			require.True(t, b.acked())
-			assert.Less(t, b.ackedAt-b.offeredAt, 450*ms)
+			if took := b.ackedAt - b.offeredAt; took >= 450*ms {
+				s.violate(Progress, "%v took %v", b, took)
+			}
 		})
 	}
 }

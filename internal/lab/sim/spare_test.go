@@ -48,6 +48,8 @@ func TestBidsGoToASpareAgainSoonAfterEveryDiskHasStalled(t *testing.T) {
 		}
 		s.runFor(time.Second)
 		holders, _ := s.follower(euWest).process.node.Ahead(s.follower(euWest).process.clocks(), key.Slot)
-		require.Len(t, holders, 4)
+		if len(holders) != 4 {
+			s.violate(Progress, "bids go to %v", holders)
+		}
 	})
 }

@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
-
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -18,7 +16,9 @@ func TestAVoterThatOftenStallsHoldsNoBid(t *testing.T) {
 			s.runUntil(s.slotStart(slot) - time.Second)
 			key := s.open(slot)
 			s.runFor(settleTime)
-			assert.False(t, slow.disk.has(s.save(key, 1_000_000, usEast)), "slot %d", slot)
+			if b := s.save(key, 1_000_000, usEast); slow.disk.has(b) {
+				s.violate(Progress, "%v waited for %v", b, slow)
+			}
 		}
 	})
 }
