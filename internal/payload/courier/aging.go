@@ -57,8 +57,8 @@ func (t *Table) dropGeneration() {
 	for _, r := range oldest.records {
 		if r.used != oldest {
 			r.used.records = append(r.used.records, r)
-		} else if t.bytes -= r.bytes(); t.records[r.key.place()] == r {
-			delete(t.records, r.key.place())
+		} else if t.bytes -= r.bytes(); t.records.Get(r.key.place()) == r {
+			t.records.Delete(r.key.place())
 		}
 	}
 	for _, ref := range oldest.payloads {

@@ -1,10 +1,13 @@
 package courier
 
-import "hash/maphash"
+import (
+	"hash/maphash"
 
-// index finds records by a hash of their keys. A look-up is mostly cache misses, and such a map has
-// half the size. The seed is secret, so no builder can aim a piece at another's place.
-type index map[uint64]*record
+	"github.com/tollgate-relay/tollgate/internal/base/flat"
+)
+
+// index finds records by a hash of their keys. The seed is secret, so no builder can aim a piece at another's place.
+type index = flat.Table[*record]
 
 var seed = maphash.MakeSeed()
 

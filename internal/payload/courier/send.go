@@ -157,10 +157,7 @@ func (c *Courier) transmit(m *Message) { c.outside.Transmit(m.Chunk.Route.Head()
 
 // copies is forward, but leaves the sending to its caller.
 func (c *Courier) copies(head Message, chunk Chunk, branches []placement.Placement) (copies []*Message) {
-	records := make([]*record, len(chunk.Pieces))
-	for i, piece := range chunk.Pieces {
-		records[i] = c.keep(head.Slot, piece)
-	}
+	records := c.keepAll(head.Slot, chunk.Pieces)
 	for _, branch := range branches {
 		relays, lacking := branch.Relays(), make(payload.Payload, 0, len(records))
 		for _, r := range records {

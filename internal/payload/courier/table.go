@@ -128,7 +128,7 @@ type Table struct {
 
 // NewTable returns a table of about so many bytes at most. It copies no piece, so none may be part of a larger buffer.
 func NewTable(limit int) *Table {
-	t := &Table{limit: limit, records: index{}, payloads: map[auction.Ref]whole{}, watches: watches{}}
+	t := &Table{limit: limit, payloads: map[auction.Ref]whole{}, watches: watches{}}
 	t.Age()
 	return t
 }
@@ -136,7 +136,7 @@ func NewTable(limit int) *Table {
 // find returns a piece's record, or nil.
 func (t *Table) find(slot auction.Slot, key Key) *record {
 	name := slotKey{slot, key}
-	return t.use(t.records[name.place()].ifFor(name))
+	return t.use(t.records.Get(name.place()).ifFor(name))
 }
 
 // findAll is find for many keys. It takes each step for all of them in turn, so that their cache misses overlap.
@@ -156,8 +156,9 @@ func (t *Table) findAll(slot auction.Slot, keys []Key) []*record {
 	for n, i := range unknown {
 		places[n] = slotKey{slot, keys[i]}.place()
 	}
+	t.records.Prefetch(places)
 	for n, i := range unknown {
-		found[i] = t.records[places[n]]
+		found[i] = t.records.Get(places[n])
 	}
 	for _, i := range unknown {
 		found[i] = t.use(found[i].ifFor(slotKey{slot, keys[i]}))
@@ -197,12 +198,21 @@ func (t *Table) ensure(slot auction.Slot, key Key) *record {
 
 func (t *Table) insert(key slotKey) *record {
 	r, place := &record{key: key, used: t.young}, key.place()
-	if t.records[place] != nil {
+	if t.records.Get(place) != nil {
 		t.latest = nil
 	}
-	t.records[place], t.young.records = r, append(t.young.records, r)
+	t.records.Set(place, r)
+	t.young.records = append(t.young.records, r)
 	t.charge(r.bytes())
 	return r
+}
+
+func (t *Table) keepAll(slot auction.Slot, pieces payload.Payload) []*record {
+	records := t.findAll(slot, keysOf(pieces))
+	for i := range pieces {
+		records[i] = t.keepUnless(records[i], slot, &pieces[i])
+	}
+	return records
 }
 
 // keepUnless is keep, for a caller that has looked for the piece's record.
@@ -229,11 +239,7 @@ func (t *Table) keep(slot auction.Slot, piece payload.Piece) *record {
 // Add keeps a payload that its caller vouches for, and returns how much of it was in no bid that has been sent or received.
 // A bid that goes no further counts for nothing, or its builder could use it to have the next one stored for free.
 func (t *Table) Add(bid *auction.Bid, p payload.Payload) (newBytes int) {
-	pieces := t.findAll(bid.Key.Slot, keysOf(p))
-	for i := range p {
-		pieces[i] = t.keepUnless(pieces[i], bid.Key.Slot, &p[i])
-	}
-	return t.add(bid, pieces, false)
+	return t.add(bid, t.keepAll(bid.Key.Slot, p), false)
 }
 
 func (t *Table) add(bid *auction.Bid, pieces []*record, received bool) (newBytes int) {
@@ -297,7 +303,7 @@ func (t *Table) Placed(slot auction.Slot, relays []roster.RelayID, names ...auct
 
 // Restarted forgets what a peer was believed to have, which saves it from having to ask.
 func (t *Table) Restarted(peer roster.RelayID) {
-	for _, r := range t.records {
+	for r := range t.records.Values() {
 		r.at, r.eventuallyAt = without(r.at, peer), without(r.eventuallyAt, peer)
 	}
 }

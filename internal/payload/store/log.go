@@ -1,12 +1,14 @@
 package store
 
 import (
+	"hash/maphash"
 	"math/rand/v2"
 	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tollgate-relay/tollgate/internal/base/flat"
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -31,16 +33,25 @@ type pack struct {
 
 	// These are guarded by the log's lock.
 	slot    auction.Slot
-	known   map[auction.Hash]extent
+	known   flat.Table[knownPiece]
 	spoiled bool // by corruption
 }
+
+// knownPiece is found by a hash of its name. Of two with one hash, the earlier would only be written again.
+type knownPiece struct {
+	name auction.Hash
+	extent
+}
+
+var seed = maphash.MakeSeed()
 
 // log is the packs that are open, which are also the index's write-ahead log. It has one writer at a time.
 type log struct {
 	files files
 	ends  *ends
 	out   *appender
-	// fresh and extents are the writer's scratch space.
+	// hashes, fresh and extents are the writer's scratch space.
+	hashes  []uint64
 	fresh   payload.Payload
 	extents []extent
 
@@ -72,15 +83,20 @@ func (l *log) append(slot auction.Slot, puts []*put, placed func(e *entry, value
 func (l *log) share(p *pack, pieces payload.Payload) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.fresh, l.extents = l.fresh[:0], l.extents[:0]
+	l.hashes, l.fresh, l.extents = l.hashes[:0], l.fresh[:0], l.extents[:0]
+	for i := range pieces {
+		l.hashes = append(l.hashes, maphash.Bytes(seed, pieces[i].Name[:]))
+	}
+	p.known.Prefetch(l.hashes)
 	next := p.size + lengthSize
-	for _, piece := range pieces {
-		at, known := p.known[piece.Name]
-		if !known {
-			at = extent{next, uint32(len(piece.Data))}
-			p.known[piece.Name], l.fresh, next = at, append(l.fresh, piece), at.end()
+	for i, piece := range pieces {
+		at := p.known.Get(l.hashes[i])
+		if at.offset == 0 || at.name != piece.Name {
+			at = knownPiece{piece.Name, extent{next, uint32(len(piece.Data))}}
+			p.known.Set(l.hashes[i], at)
+			l.fresh, next = append(l.fresh, piece), at.end()
 		}
-		l.extents = append(l.extents, at)
+		l.extents = append(l.extents, at.extent)
 	}
 }
 
@@ -113,7 +129,7 @@ func (l *log) find(slot auction.Slot) int {
 }
 
 func (l *log) create() (p *pack, err error) {
-	p = &pack{id: rand.Uint64(), known: map[auction.Hash]extent{}}
+	p = &pack{id: rand.Uint64()}
 	if p.file, err = l.files.OpenReadWrite(l.files.openPath(p.id), vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
@@ -147,13 +163,13 @@ func (l *log) trim(keepFrom auction.Slot) {
 	defer l.mu.Unlock()
 	known, left := 0, len(l.open)
 	for _, p := range l.open {
-		known += len(p.known)
+		known += p.known.Len()
 	}
 	l.open = slices.DeleteFunc(l.open, func(p *pack) bool {
 		if p.slot >= keepFrom && left <= maxOpenPacks && known <= maxKnownPieces {
 			return false
 		}
-		known, left, p.known, l.closed = known-len(p.known), left-1, nil, append(l.closed, p)
+		known, left, p.known, l.closed = known-p.known.Len(), left-1, flat.Table[knownPiece]{}, append(l.closed, p)
 		return true
 	})
 }
