@@ -43,7 +43,7 @@ Relays now send from sockets on the same port that the poller does not know. The
 A relay's tables compare with the same peer at the same moment, so that their calls can share packets. The judge of payments and the feed of top bids still look every 50 ms.
 
 **Pushed words outlasted the sale.** They were the commonest message, at 213 a second over a slot in the simulator, against 210 pulls and replies and 104 receipts.
-Stopping them is `experiments/words/stop-at-a-sale.patch`. It moves the simulator's dice onto an open case of T11 (seed 219), and waits for that fix. `wordless-polls.patch` applies on top of it.
+They now [stop at a sale](flat-profile.md).
 
 **A batch** takes one snapshot, unless a message causes something that a client could hear of. Its pulls go last.
 

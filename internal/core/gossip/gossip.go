@@ -41,6 +41,8 @@ type Parts interface {
 	// Describe adds the other parts' state to a reply, and Absorb merges a peer's.
 	Describe(to roster.RelayID, pull *message.Pull, state *message.State)
 	Absorb(from roster.RelayID, state *message.State)
+	// Sold reports whether an auction's proposer is known to have signed a block.
+	Sold(auction.Key) bool
 	// Stored hears of a bid that most regions hold, and whether that raised its auction's register.
 	Stored(a *window.Auction, r *window.Record, raised bool)
 }

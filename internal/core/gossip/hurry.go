@@ -26,7 +26,7 @@ func (g *Gossip) Hurry(moment time.Duration) {
 	h := g.host
 	if v := g.voter; v != nil {
 		// What it lacks is probably on its way.
-		if v.keepPushing(message.MilliOf(h.NetworkTime + askedFor)); v.beating && h.Now > v.heardBy && !h.Due(h.Now+moment+2*wordBeat-h.NetworkTime) {
+		if v.noteRequest(); v.beating && h.Now > v.heardBy && !h.Due(h.Now+moment+2*wordBeat-h.NetworkTime) {
 			return
 		}
 	}

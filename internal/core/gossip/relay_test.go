@@ -20,6 +20,8 @@ func newRelay(r *roster.Roster, id roster.RelayID) *relay {
 	return n
 }
 
+func (*relay) Sold(auction.Key) bool { return false }
+
 func (*relay) VouchesFrom() auction.Slot { return 0 }
 func (n *relay) Abilities() message.Abilities {
 	return message.Answers | n.host.Peers.Prompt(n.host.Now)&message.Full

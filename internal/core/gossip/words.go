@@ -18,7 +18,7 @@ const (
 	wordBeat = visibility.Beat
 	// gathering is how long the one whose turn it is waits for most of its neighbours' words.
 	gathering = 3 * time.Millisecond
-	// Words are pushed from this part of a slot before its start, and for askedFor after a request that has had to wait.
+	// Words are pushed from this part of a slot before its start until it is sold, and for askedFor after a request that has had to wait.
 	askedBefore, askedFor = 10, 2 * time.Second
 )
 
@@ -40,11 +40,22 @@ func (g *Gossip) Asked() bool { return g.voter != nil && g.voter.asked() }
 
 func (v *voter) asked() bool {
 	h := v.host
-	if left := v.askedUntil.Time() - h.NetworkTime; left > 0 && left <= 2*askedFor {
-		return true
+	left := v.askedUntil.Time() - h.NetworkTime
+	return left > 0 && left <= 2*askedFor || v.selling()
+}
+
+// noteRequest keeps words coming for a request that waits. While a slot is on sale they come anyway, and should end soon after it is sold.
+func (v *voter) noteRequest() {
+	span := askedFor
+	if v.selling() {
+		span = MaxStaleness
 	}
+	v.keepPushing(message.MilliOf(v.host.NetworkTime + span))
+}
+
+func (v *voter) selling() bool {
 	for _, a := range v.window.Auctions() {
-		if len(a.Records) > 0 && v.sells(a.Key.Slot) {
+		if len(a.Records) > 0 && v.sells(a.Key.Slot) && !v.parts.Sold(a.Key) {
 			return true
 		}
 	}

@@ -31,6 +31,7 @@ var key = auction.Key{Slot: 1, Parent: auction.Hash{1}, Attributes: auction.Hash
 // relay is a server and its gossip, in one of three regions. All its clocks agree.
 type relay struct{ *Server }
 
+func (relay) Sold(auction.Key) bool                                  { return false }
 func (relay) VouchesFrom() auction.Slot                              { return 0 }
 func (relay) Abilities() message.Abilities                           { return message.Answers }
 func (relay) Describe(roster.RelayID, *message.Pull, *message.State) {}

@@ -13,6 +13,8 @@ type gossiped struct{ *Node }
 
 func (n gossiped) VouchesFrom() auction.Slot { return n.recovery.Floor() }
 
+func (n gossiped) Sold(key auction.Key) bool { return n.delivery.Claimed(key) }
+
 func (n gossiped) Abilities() message.Abilities {
 	abilities := message.Answers | n.Peers.Prompt(n.Now) | n.feed
 	if n.writable {

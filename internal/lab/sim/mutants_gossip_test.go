@@ -116,6 +116,14 @@ var gossipMutants = []mutant{
 	{"a follower seeks proof by both paths", Available, "gossip/hurry.go", "if !first || s.id == f.feeder().id || f.host.Roster.Votes(s.id) {", "if s.id == f.feeder().id {"},
 	{"followers hear of a claim at once", Available, "delivery/claim.go", "if len(c.roots) != len(before.roots) || c.published != before.published {", "if _ = before; false {"},
 	{
+		"words stop at a sale", Quiet, "gossip/words.go",
+		" && !v.parts.Sold(a.Key)", "",
+	},
+	{
+		"a request before a sale keeps words coming only briefly", Quiet, "gossip/words.go",
+		"span = MaxStaleness", "span = askedFor",
+	},
+	{
 		"a snapshot expires", Fresh, "headers/snapshot.go",
 		"now < a.freshUntil && ", "",
 	},

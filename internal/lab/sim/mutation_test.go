@@ -48,6 +48,9 @@ var stories = map[string]string{
 	"the echo of a bid that is never stored falls":                  "TestTheEchoOfABidThatCannotBeStoredFalls",
 	"a voter that starts is silent for longer than any lead":        "TestOneWinnerWhereExchangesSayLittleOfTheTime",
 
+	"words stop at a sale": "TestWordsAreNoLongerPushedOnceASlotIsSold",
+	"a request before a sale keeps words coming only briefly": "TestWordsAreNoLongerPushedOnceASlotIsSold",
+
 	"a relay stands by when it is asked to":         "TestOnlyTheBestPlacedRelayLaunchesABidAndAllAnswer",
 	"a standby waits to be outbid":                  "TestOnlyTheBestPlacedRelayLaunchesABidAndAllAnswer",
 	"a standby takes over if it hears of no launch": "TestAStandbyTakesOverFromARelayThatNeverLaunches",
