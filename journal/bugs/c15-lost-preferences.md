@@ -61,6 +61,15 @@ It costs the node a block, so a relay asks only after a gap, and only if 300 ms 
 `gloas-blackouts` then sold 9 slots of 9 and broke no rule, on seeds 6741 to 6743. The build before left slot 4 unsold on seed 6741, and failed P1.
 The stories are in `recall_test.go`. **No real node has been asked.** Lodestar's own decoders take both requests, and its types have the fields that are read.
 
+**The request has side effects on a node that also serves the slot's proposer.** A tester (a model) found these in the clients' source, and ran none of them.
+
+| Client | What it keeps | Harm | Remedy |
+|---|---|---|---|
+| Teku | The first block built for a slot, which `createUnsignedBlock` gives to every later caller | The proposer signs a block with no RANDAO reveal, and misses its slot | Never ask it, or a node that has not named its client |
+| Prysm, and Lighthouse in the version read | The last envelope built | A request after the proposer's replaces the envelope that it has yet to fetch | Ask only before the slot starts. It was a twelfth of a slot later |
+
+`TestNoBlockIsBuiltThatCouldTakeThePlaceOfTheProposers` failed on each. An outage that ends in a slot's last 300 ms now loses its auction. The Engine API also lets an engine stop building once its payload is fetched, which has no remedy here. Lodestar and Grandine were not read for this.
+
 **Before genesis** one event ended the watchdog's allowance, so all relays dropped their streams together and missed the first preferences. `TestTheWaitForGenesisIsNoSilenceThoughAnEventCameInIt` covers it.
 
 **What stays open** is a network none of whose nodes builds a block on request, or lists preferences. The relay cannot know, and refuses. `TestAnAuctionThatNobodyHeardTakesBidsThoughNoNodeBuildsABlock` is expected to fail.

@@ -35,7 +35,7 @@ var errNoOwnPayload = errors.New("the block that it built has no payload of its 
 func (f *follower) recallAuction(ctx context.Context) (retryIn time.Duration) {
 	length := f.network.LengthOf(f.SlotNow())
 	unheard := func() (q feeds.Recall, due time.Time, is bool) {
-		slot := f.network.SlotAt(time.Now().Add(-length/12)) + 1 // proposers ask a little after its start
+		slot := f.network.SlotAt(time.Now()) + 1 // a block that followed its proposer's could displace that one's envelope
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if q, is = f.set.Unheard(f.feed.Feed, slot); f.feed.HeadSlot()+1 < slot {
@@ -49,6 +49,9 @@ func (f *follower) recallAuction(ctx context.Context) (retryIn time.Duration) {
 	q, due, is := unheard()
 	if !is || time.Now().Before(due) {
 		return time.Millisecond
+	}
+	if f.feed.node.mayBe("teku") { // it gives the first block that it builds for a slot to all who ask, the proposer too
+		return length / 6
 	}
 	asking, cancel := context.WithTimeout(ctx, max(requestTimeout, length/3))
 	defer cancel()

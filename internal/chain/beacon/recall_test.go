@@ -10,9 +10,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/feeds"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 )
 
@@ -37,6 +39,31 @@ func TestAnAuctionThatWasAnnouncedInAGapIsLearnedFromOneBuiltBlock(t *testing.T)
 				require.LessOrEqual(t, asked.Load(), map[bool]int32{true: 1, false: 3}[builds])
 			})
 		}
+	}
+}
+
+// The slot's proposer may use the same node. Teku would give it this block, and others would forget its own block's envelope.
+func TestNoBlockIsBuiltThatCouldTakeThePlaceOfTheProposers(t *testing.T) {
+	for _, c := range []struct {
+		client string
+		early  time.Duration
+		asks   bool
+	}{{"lighthouse", time.Second, true}, {"teku", time.Second, false}, {"lighthouse", feeds.PeersFirst - 10*time.Millisecond, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			plan := newPlan(t, chain.Script{Fork: "gloas"}, 1)
+			_, node := startNode(t, plan, chain.ServerOptions{})
+			time.Sleep(time.Until(plan.Slot(3).Start) - c.early)
+			var asked atomic.Bool
+			_, viewAt := follow(t, overlaid(node, map[string]http.HandlerFunc{
+				"/eth/v1/node/version": saying(`{"data":{"version":"` + c.client + `"}}`),
+				"/eth/v4/validator/blocks/3": func(w http.ResponseWriter, r *http.Request) {
+					asked.Store(true)
+					node.handler.ServeHTTP(w, r)
+				},
+			}))
+			viewAt(plan.Slot(4).Start)
+			assert.Equal(t, c.asks, asked.Load(), "%+v", c)
+		})
 	}
 }
 
