@@ -21,3 +21,6 @@ Osprey on five relays, with 5 MB shared and 3 MB of access list, on four busy co
 | After | 6734 | 71 | 0 | 1,786 | 1.68 |
 
 The three later runs failed P5 on those cores, and two of them P4, while bids came and before any was read. So did an earlier run of the old build.
+
+**The wait used up the limit.** A tester (a model) saw that with five read-backs in hand it lasts the whole 3 s, so one whose holder died was refused with no other holder asked.
+The limit now counts from the wait's end. `TestAReadBackAsksAnotherHolderIfTheOneThatIsSendingDies` failed before. Such a read-back takes up to 13 s.

@@ -72,7 +72,7 @@ func (d *Deliverer) advanceReadBack(r *readBack) (finished bool) {
 		// Voters that have restarted are never sure of old slots, so a read-back takes
 		// their word. A proposer must not: it would give up its slot.
 		d.Refuse(r.request, unknownBid)
-	case d.Due(s.question.Asked.At + readBackLimit):
+	case d.Due(max(s.question.Asked.At, r.awaitUntil) + readBackLimit): // a holder that was waited for may be dead
 		d.Refuse(r.request, r.whyLate())
 	default:
 		d.askVoters(s, s.denies)

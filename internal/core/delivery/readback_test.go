@@ -1,10 +1,13 @@
 package delivery
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
@@ -29,5 +32,24 @@ func TestNoPlaceIsGivenByRepliesThatMayLackBids(t *testing.T) {
 		b.votersHold(message.Located{Sure: true, Partial: partial}, bidOf(1))
 		b.runFor(2 * choosePatience)
 		require.Equal(t, partial, len(sent[*message.Fetch](b)) == 0)
+	}
+}
+
+func TestAReadBackAsksAnotherHolderIfTheOneThatIsSendingDies(t *testing.T) {
+	for _, readers := range []int{1, 5, maxReadBacks} {
+		b := newBench()
+		for range readers {
+			b.step(func() { b.ReadBack(1, key.Slot, auction.Hash{}, auction.PublicKey{}, 0) })
+		}
+		b.votersHold(message.Located{}, bidOf(1))
+		asked := len(sent[*message.Fetch](b))
+		b.step(func() { b.Receive(host.Direct(0), &message.Sending{Ref: bidOf(1).Ref()}) })
+		for len(sent[*message.Fetch](b)) == asked && b.Tasks() > 0 {
+			b.runFor(100 * ms)
+		}
+		b.runFor(time.Second)
+		b.step(func() { b.ReceivePayload(host.Direct(3), &message.Fetched{ReadBack: true}, bidOf(1)) })
+		b.runFor(ms)
+		require.Equal(t, slices.Repeat([]host.Answer{{Request: 1, Bid: bidOf(1)}}, readers), emitted[host.Answer](b), "%d readers", readers)
 	}
 }
