@@ -32,11 +32,14 @@ A late copy may be the fault of any of three relays on its way. And every relay 
 | The same with the grades' steps 1 ms lower. The simulator's idle timers are never late, and real ones are by 0.9 ms | | 215 / 339, and 172 / 242 |
 | Forty machines, against 2e1bacef, with other changes that cut CPU | 226 / 323; 245 / 407 | 207 / 301; 222 / 345 |
 | There, the worst holder's valid to synced, at p90 | 222; 191 | 29; 36 |
-| `osprey-tenants` on one machine, three alternated pairs on like seeds, means of three slots | 245 / 362; 236 / 324; 235 / 336 | 214 / 312; 238 / 360; 237 / 369 |
+| There, launches with a far copy over 45 ms late. "Before" has four runs | 187 of 1,556 | 21 of 808 |
+| `osprey-tenants` at 9cd0f627, with grades taken out and in. Two pairs on like seeds, on a busy machine | 211 / 296; 234 / 317 | 200 / 292; 210 / 301 |
+| The same until most relays show a typical bid | 170; 186 | 155; 158 |
+| At c471cd5f, before the transport's change, on another machine. Three alternated pairs on like seeds, means of three slots | 245 / 362; 236 / 324; 235 / 336 | 214 / 312; 238 / 360; 237 / 369 |
 | An earlier form, on unlike seeds | 249 / 354; 226 / 331; 234 / 336 | 231 / 606; 240 / 406; 230 / 354 |
 
-**On one machine it gained in one pair of six, and had the worse p99 in five.** Most of that figure is the stalled relays' own pauses, but that does not explain a loss.
-My guess is the disk that they all share, since the newer build sent 6 to 17% more bytes in the three like pairs. It was not shown. The third seed took 206 / 297 on another machine, where most relays took 165 / 214.
+**In the last two rows it had the worse p99 in five pairs of six.** That is not explained, and was not run again on that machine.
+My guess is the disk that all relays share there: further copies stay on for longer, and the newer build sent 6 to 17% more bytes in the three like pairs. The same build took 206 / 297 for the third seed on the busy machine.
 On forty machines the old build's two runs were the more starved, so only part of that gain is this change's. In the second, a voter that lost 45% held nothing. In the old build's runs it held 13 and 46 bids, and one that lost 40% held 121.
 
 A grade changes only between auctions, since a new holder needs every piece again. The old flag survives as the worst grade, which a sudden shortage gives at once.
@@ -84,10 +87,11 @@ Replayed on six runs of forty machines, the rule stopped them for 57 to 87% of l
 That was not kept, since on 20 small machines it slowed `kestrel`'s p99 on five seeds of six, from 256 to 291 on average.
 
 Quicker hedges and a receipt that any holder can assemble were not built. A hedge goes to a voter that has none of the slot's pieces, so it is slower than a fifth holder, which gained nothing. The coordinator is now the quickest holder.
+A forwarder in the entry region is still on every region's path. Sending its chunk again by another was not built either: on forty machines, every far holder was late for 2 of 808 launches, where it had been 34 of 1,556.
 
 ## What a slow machine still costs
 
-It shows each bid late itself, and a builder that bids through it has uploads of 130 to 480 ms in a burst. A launch still waits for any of its holders or forwarders that stalls without warning, until another region's receipt comes.
+It shows each bid late itself, and a builder that bids through it has uploads of 130 to 480 ms in a burst. A launch still waits for a holder that stalls without warning, until another region's receipt comes, and for such a forwarder at home, until holders have asked for its pieces.
 
 ## Bytes between regions
 
