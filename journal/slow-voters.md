@@ -43,6 +43,8 @@ My guess is the disk that all relays share there: further copies stay on for lon
 On forty machines the old build's two runs were the more starved, so only part of that gain is this change's. In the second, a voter that lost 45% held nothing. In the old build's runs it held 13 and 46 bids, and one that lost 40% held 121.
 
 A grade changes only between auctions, since a new holder needs every piece again. The old flag survives as the worst grade, which a sudden shortage gives at once.
+A voter that takes many of its region's bids loses three grades. It had the worst at first, so three starved voters and one busy one were most of a region, which then chose as if all were alike.
+That was found by reading, after a run of forty machines with three starved voters in us-east took 241 / 510. That run had no debug logs, so it is not known to be the cause.
 The first form had a step at 1 ms, which put idle relays on both sides of it by chance.
 
 ### A pause is no queue

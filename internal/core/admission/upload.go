@@ -47,7 +47,7 @@ func (a *Admission) useGrant(w *waiting) (launched bool) {
 	a.lent, w.launched, w.staged, w.holders = false, true, nil, a.config.Replicator.Choose(w.Key.Slot)
 	a.tellScheduler(&message.Sent{Key: w.Key, Rank: w.Rank, Replaceable: w.Sequence != 0})
 	if a.launches.charge(a.Now, busyGap); a.launches.owed(a.Now) > busyFor {
-		a.Peers.Strain(a.Now)
+		a.Peers.Busy(a.Now)
 	}
 	if w.upload == nil {
 		a.upload(w)

@@ -34,8 +34,22 @@ func TestAGradeCountsTheTimeInStallsAndChangesOnlyBetweenAuctions(t *testing.T) 
 	run(0, 20)
 	v.Regrade(3)
 	assert.Zero(t, v.Prompt(now).Grade())
-	v.Strain(now)
-	assert.Equal(t, message.Strained, v.Prompt(now).Grade())
+}
+
+// Three are starved and one is busy. They are most of their region, but the load is not to blame.
+func TestABusyVoterIsChosenBeforeStarvedOnes(t *testing.T) {
+	members := rostertest.Voters(7, 1, 1)
+	view := func() *View { return NewView(members, roster.Member{Voter: true}) }
+	v, starved, busy, idle := view(), view(), view(), view()
+	for range 10 {
+		starved.Woke(now, now-4*lateLimit)
+	}
+	busy.Busy(now)
+	for seat, voter := range []*View{starved, starved, starved, busy, idle, idle, idle} {
+		v.regions[0].voters[seat], v.regions[0].at = message.Answers|voter.Prompt(now), now
+	}
+	assert.ElementsMatch(t, []roster.RelayID{3, 4, 5, 6}, v.QuickestFirst(v.VotersUp(0, now))[:4])
+	assert.ElementsMatch(t, []roster.RelayID{3, 4, 5, 6}, v.QuickVoters(0, now))
 }
 
 func TestRolesGoToTheQuickestVoters(t *testing.T) {

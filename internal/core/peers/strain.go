@@ -11,6 +11,8 @@ const (
 	strainMemory = 30 * time.Second
 	// A relay is short of CPU when its timer is usually lateLimit late. One stall counts for no more than four times that.
 	lateLimit = 8 * time.Millisecond
+	// busyGrades are enough for a busy voter to lose its roles to idle ones, and too few for it to lose them to starved ones.
+	busyGrades = 3
 	// quickRun is more syncs than a disk that is overloaded makes quickly in a row.
 	quickRun = 8
 	// Its cores are full when the timer is usually fullLimit late, and count as full for fullMemory, since that figure swings.
@@ -19,7 +21,7 @@ const (
 
 // strain is what a relay knows of how well it keeps up with its own work.
 type strain struct {
-	late, until, diskUntil, fullUntil, queueing, queuedUntil time.Duration
+	late, until, busyUntil, diskUntil, fullUntil, queueing, queuedUntil time.Duration
 	// storing is how late most regions' receipts are, and overdue how late the launches of most that have none.
 	storing, overdue time.Duration
 	// told is the backlog that a voter had at toldAt.
@@ -27,10 +29,10 @@ type strain struct {
 	quickSyncs   int
 }
 
-// Strain notes that this relay is behind, which gives it the worst grade at once, and for a while.
-func (v *View) Strain(now time.Duration) { v.strain.until = now + strainMemory }
+// Busy notes that this relay has enough to do with its own bids, so that its peers give their work to others for a while.
+func (v *View) Busy(now time.Duration) { v.strain.busyUntil = now + strainMemory }
 
-// StrainDisk is Strain for holding payloads alone. A scheduler that moved for its disk would leave its timings behind, just when they matter.
+// StrainDisk has this voter passed over as a holder, for a while. A scheduler that moved for its disk would leave its timings behind, just when they matter.
 func (v *View) StrainDisk(now time.Duration) {
 	v.strain.diskUntil, v.strain.quickSyncs = now+strainMemory, 0
 }
@@ -46,9 +48,13 @@ func (v *View) Synced(quickly bool) {
 
 // Prompt returns the ways in which this relay has lately kept up, or not.
 func (v *View) Prompt(now time.Duration) (prompt message.Abilities) {
-	if now >= v.strain.until {
-		prompt |= message.Graded(v.lag.grade)
+	grade := v.lag.grade
+	if now < v.strain.until {
+		grade = message.Strained
+	} else if now < v.strain.busyUntil {
+		grade = min(grade+busyGrades, message.Strained-1)
 	}
+	prompt = message.Graded(grade)
 	if now >= v.strain.diskUntil {
 		prompt |= message.PromptDisk
 	}
@@ -66,7 +72,7 @@ func (v *View) Woke(now, due time.Duration) {
 		s.fullUntil = now + fullMemory
 	}
 	if s.late += (min(max(now-due, 0), 4*lateLimit) - s.late) / 16; s.late > lateLimit {
-		v.Strain(now)
+		s.until = now + strainMemory
 	}
 	v.reckonQueueing(now)
 	v.reckonStoring(now)
