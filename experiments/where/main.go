@@ -14,19 +14,19 @@ import (
 )
 
 func main() {
-	err := errors.New("usage: where sample, or where table FILE.jsonl... FILE.log... FILE.use")
+	err := errors.New("usage: where sample, or where table|timeline FILE.jsonl... FILE.log... FILE.use")
 	switch {
 	case len(os.Args) == 2 && os.Args[1] == "sample":
 		err = sample(os.Stdout)
-	case len(os.Args) > 2 && os.Args[1] == "table":
-		err = table(os.Args[2:])
+	case len(os.Args) > 2 && (os.Args[1] == "table" || os.Args[1] == "timeline"):
+		err = show(os.Args[1], os.Args[2:])
 	}
 	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-func table(files []string) error {
+func show(what string, files []string) error {
 	ending := func(extension string) []string {
 		return evidence.Filter(files, func(path string) bool { return filepath.Ext(path) == extension })
 	}
@@ -42,6 +42,10 @@ func table(files []string) error {
 		return err
 	}
 	x := evidence.New(h)
+	if what == "timeline" {
+		printTimeline(x, steps)
+		return nil
+	}
 	printPaths(x, steps)
 	return printUse(x, ending(".use"))
 }

@@ -42,7 +42,7 @@ type Replicator interface {
 	Bar(auction.Key) *auction.Rank
 	Underway(auction.Key, *auction.Rank) bool
 	Lead() time.Duration
-	MissesARegion() bool
+	Liveness
 	Choose(auction.Slot) placement.Placement
 	TransferTime(bytes int) time.Duration
 	Striped(placement.Placement) bool
@@ -118,7 +118,7 @@ func New(h *host.Host, config Config) *Admission {
 		a.pools[class] = newPool()
 	}
 	a.watch.Host = h
-	a.scheduler = scheduler{flights: flights{watch: &a.watch, Host: h, transferTime: config.Replicator.TransferTime}, bar: config.Replicator.Bar, underway: config.Replicator.Underway, strangersDisk: &a.strangersDisk}
+	a.scheduler = scheduler{flights: flights{watch: &a.watch, regions: config.Replicator, Host: h, transferTime: config.Replicator.TransferTime}, bar: config.Replicator.Bar, underway: config.Replicator.Underway, strangersDisk: &a.strangersDisk}
 	return a
 }
 

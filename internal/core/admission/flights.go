@@ -54,8 +54,9 @@ func (f *flight) shipped() bool { return f.id != auction.Hash{} }
 type flights struct {
 	*host.Host
 	gauge
-	room  room
-	watch *watch
+	room    room
+	watch   *watch
+	regions Liveness
 	// No replaceable bid stands in for another, so no region yields those. Each that launches them shares the network until its time here.
 	sharesUntil  [roster.MaxRegions]time.Duration
 	transferTime func(bytes int) time.Duration
@@ -149,7 +150,7 @@ func (fs *flights) awaited(f *flight) bool {
 
 // overdue returns how late an awaited bid is already.
 func (fs *flights) overdue(f *flight) lateness {
-	return latenessOf(fs.Now-f.shippedAt-fs.Peers.MajorityRoundTrip(fs.Now), f.bytes)
+	return latenessOf(fs.Now-f.shippedAt-fs.Peers.MajorityRoundTripWithout(fs.regions.Silent(), fs.Now), f.bytes)
 }
 
 // forget drops the flights that no longer count.

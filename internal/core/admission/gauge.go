@@ -57,7 +57,7 @@ type gauge struct {
 	knownUntil time.Duration
 	// usualBytes is what the latest bids sent.
 	usualBytes int
-	// A launch of largest bytes was timed at triedAt, and none since has had half as many.
+	// A launch of largest bytes has been timed, and the last of over half as many was at triedAt.
 	largest int
 	triedAt time.Duration
 }
@@ -74,7 +74,7 @@ func (g *gauge) timeCopies(now, delay time.Duration, bytes int) {
 	g.copies.add(latenessOf(delay, bytes), bytes > g.tried(now))
 	g.knownUntil = now + delayMemory
 	if 2*bytes >= g.largest || now >= g.triedAt+delayMemory {
-		g.largest, g.triedAt = bytes, now
+		g.largest, g.triedAt = max(bytes, g.largest*oneIf(now < g.triedAt+delayMemory)), now
 	}
 }
 

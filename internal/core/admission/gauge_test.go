@@ -118,6 +118,7 @@ func TestGrantsTellOfQueuesUntilTheNextBurst(t *testing.T) {
 	assert.False(t, crowded(100_000, 10*ms, lostAfter))
 	assert.False(t, crowded(largeBid, 50*ms, lostAfter))
 	assert.True(t, crowded(1_000_000, 100*ms, 12*time.Second))
+	assert.False(t, crowded(200_000, 22*ms, lostAfter), "a holder hashes the whole payload, however little is new")
 	assert.False(t, crowded(10_000, 200*ms, lostAfter), "only a fault delays such small bids")
 	assert.False(t, crowded(1_000_000, 100*ms, 16*time.Second))
 }
@@ -141,4 +142,15 @@ func TestALaunchFarLargerThanAnyThatWasTimedHasTheRegionToItself(t *testing.T) {
 	assert.Greater(t, waits(20_000, largeBid, 60*ms), 600*ms)
 	assert.Less(t, waits(20_000, unknownBytes, 20*ms), 50*ms, "a quick upload shows room for a megabyte")
 	assert.Greater(t, waits(20_000, unknownBytes, 100*ms), 600*ms)
+}
+
+// A holder that is new to a slot is sent a whole payload, as the others were at its start.
+func TestASizeStaysTriedThoughLaunchesShrink(t *testing.T) {
+	var g gauge
+	for bytes := largeBid; bytes > largeBid/8; bytes = bytes * 2 / 3 {
+		g.timeCopies(start, 5*ms, bytes)
+	}
+	assert.Zero(t, g.untried(start, largeBid))
+	g.timeCopies(start+delayMemory, 5*ms, largeBid/8)
+	assert.Positive(t, g.untried(start+delayMemory, largeBid))
 }

@@ -2,8 +2,9 @@ package admission
 
 import "time"
 
-// Further copies cost too much once bids are delayed, on average, by queueingDelay more than byteDelay for each byte. See journal/one-controller.md.
-const queueingDelay, byteDelay = 12 * time.Millisecond, 25 * time.Nanosecond
+// Further copies cost too much once bids are delayed, on average, by queueingDelay more than byteDelay for each byte.
+// Dropping them adds about as much to the floor. See journal/sooner-dates.md.
+const queueingDelay, byteDelay = 25 * time.Millisecond, 25 * time.Nanosecond
 
 // crowdedMemory outlasts the quiet before the next slot's burst.
 const crowdedMemory = 15 * time.Second

@@ -34,7 +34,7 @@ func (a *Admission) tellLead() {
 
 // standBy leaves an offer that is about to be queued to another relay, if its builder asks for that. While a region is lost, that relay may be.
 func (a *Admission) standBy(w *waiting) {
-	if w.Standby = w.Standby && w.Sequence == 0 && w.account.class == member && !a.config.Replicator.MissesARegion(); !w.Standby {
+	if w.Standby = w.Standby && w.Sequence == 0 && w.account.class == member && a.config.Replicator.Silent() == 0; !w.Standby {
 		return
 	}
 	if until := w.arrived + launchTime + a.Peers.Reach(a.Now); !a.Due(until) {

@@ -1,12 +1,14 @@
 package admission
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
 	"github.com/tollgate-relay/tollgate/internal/core/tips"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
@@ -31,6 +33,7 @@ type relay struct {
 	*Admission
 	bar               auction.Rank
 	staleBy, byteTime time.Duration
+	rivalDiesAt       time.Duration
 	offered           []Offer
 	refusals          map[host.RequestID]auction.Code
 	jobs              []Validate
@@ -71,7 +74,8 @@ func (*relay) WhyStale() *auction.Refusal                { return auction.NoMajo
 func (r *relay) Bar(auction.Key) *auction.Rank           { return &r.bar }
 func (*relay) Underway(auction.Key, *auction.Rank) bool  { return false }
 func (*relay) Lead() time.Duration                       { return 0 }
-func (*relay) MissesARegion() bool                       { return false }
+func (*relay) Silent() roster.Regions                    { return 0 }
+func (r *relay) AliveUntil(roster.Region) time.Duration  { return cmp.Or(r.rivalDiesAt, host.Forever) }
 func (*relay) Choose(auction.Slot) placement.Placement   { return placement.At(0) }
 func (*relay) Striped(holders placement.Placement) bool  { return holders != nil }
 

@@ -14,7 +14,7 @@ import (
 
 // While bids rise fast, most regions have one that is nearly the best, and most of their launches would be overtaken. The
 // network's room is better spent by the best-placed region alone, at even gaps. So the others yield to it for as long as its
-// Valids keep up with their own bids. That is a bet on its next launch, and four things call it off: its Valids stop or fall
+// Valids keep up with their own bids. That is a bet on its next launch, and five things call it off: it misses a beat, its Valids stop or fall
 // behind, a bid here stands unbeaten, a bid here jumps, or the offers stop.
 const (
 	// A bet lasts for betPercent of a gap, within these limits.
@@ -40,6 +40,12 @@ const (
 	mostRungs, rungSpacing = 256, wantSpacing
 )
 
+// Liveness is the earliest news that other regions are lost.
+type Liveness interface {
+	Silent() roster.Regions
+	AliveUntil(roster.Region) time.Duration
+}
+
 // rung is the best firm bid that a region had been offered by some time.
 type rung struct {
 	at    time.Duration
@@ -50,7 +56,8 @@ type rung struct {
 type race struct {
 	key    auction.Key
 	ladder []rung
-	// A rival last kept up at heardAt, and is expected to overtake any bid here that is below ceiling. gap is its own between launches.
+	// rival last kept up at heardAt, and is expected to overtake any bid here that is below ceiling. gap is its own between launches.
+	rival        roster.Region
 	heardAt, gap time.Duration
 	ceiling      *big.Int
 	// keptUpAt says when each rival last kept up, however slowly bids rose.
@@ -121,7 +128,7 @@ func (s *scheduler) betOnTheOpening() {
 	for rival := range s.Roster.Regions() {
 		if opens && s.betterPlaced(rival) && s.Now < r.keptUpAt[rival]+openingMemory {
 			top := r.top().value.Big()
-			r.heardAt = max(r.heardAt, s.Now+s.Peers.OneWay(rival, s.Self.Region))
+			r.rival, r.heardAt = rival, max(r.heardAt, s.Now+s.Peers.OneWay(rival, s.Self.Region))
 			r.ceiling = top.Add(top, new(big.Int).Div(top, big.NewInt(openingJump)))
 		}
 	}
@@ -137,7 +144,7 @@ func (s *scheduler) betEnds() time.Duration {
 	if s.race.ceiling == nil {
 		return 0
 	}
-	return s.race.heardAt + s.bet(s.race.gap)
+	return min(s.race.heardAt+s.bet(s.race.gap), s.regions.AliveUntil(s.race.rival))
 }
 
 // onLaunch weighs a bid that some region has just found valid.
@@ -167,7 +174,7 @@ func (s *scheduler) onLaunch(entry roster.RelayID, m *message.Valid) {
 		if ceiling := r.reach(value, matched-(s.Now-matched)); s.Now >= s.betEnds() || ceiling.Cmp(r.ceiling) > 0 {
 			r.ceiling = ceiling
 		}
-		r.heardAt, r.gap = max(r.heardAt, s.Now), m.Gap
+		r.rival, r.heardAt, r.gap = rival, max(r.heardAt, s.Now), m.Gap
 	}
 }
 

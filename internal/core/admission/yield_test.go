@@ -23,8 +23,8 @@ type contest struct {
 	// upload is how slow this region's uploads are.
 	upload lateness
 	// These change what happens from the middle of the burst on.
-	rivalStops, valuesStop, valuesJump, offersStop bool
-	replaceable, falseClaim                        bool
+	rivalStops, rivalDies, valuesStop, valuesJump, offersStop bool
+	replaceable, falseClaim                                   bool
 }
 
 const contestMiddle = 600 * ms
@@ -40,7 +40,9 @@ func (c contest) grants() (times []time.Duration) {
 	valid := func(from roster.RelayID, wei time.Duration) {
 		r.hear(from, &message.Valid{Bid: auction.Bid{Key: onSale, Rank: rank(uint64(wei), 1)}, Gap: 20*ms + c.slower, Floor: 100*ms + time.Duration(from)*ms})
 	}
-	valid(own, 1)
+	if valid(own, 1); c.rivalDies {
+		r.rivalDiesAt = r.Now + contestMiddle + 15*ms
+	}
 	if c.falseClaim {
 		r.hear(2, &message.Want{Key: onSale, Rank: rank(1e9, 9)})
 	}
@@ -87,6 +89,7 @@ func TestARegionStopsYielding(t *testing.T) {
 		within time.Duration
 	}{
 		"when its rival falls silent":  {contest{rivalStops: true}, 50 * ms},
+		"when its rival misses a beat": {contest{rivalStops: true, rivalDies: true}, 15 * ms},
 		"when its bid stands unbeaten": {contest{valuesStop: true}, 50 * ms},
 		"at once when its bid jumps":   {contest{valuesJump: true}, ms},
 		"at once when the offers stop": {contest{offersStop: true}, ms},

@@ -165,7 +165,7 @@ func (n *Node) tick() {
 }
 
 func (n *Node) handle(from host.Route, m message.Message) {
-	n.gossip.Visibility.Heard(from.Peer)
+	n.gossip.Visibility.Heard(from.Peer, m)
 	switch m := m.(type) {
 	case *message.Pull:
 		n.gossip.OnPull(from, m)

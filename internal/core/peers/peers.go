@@ -157,7 +157,12 @@ func (v *View) Nearest(now time.Duration) (regions []roster.Region) {
 
 // MajorityRoundTrip returns the round trip to the last of the nearest majority of regions.
 func (v *View) MajorityRoundTrip(now time.Duration) time.Duration {
-	regions := v.Nearest(now)
+	return v.MajorityRoundTripWithout(0, now)
+}
+
+// MajorityRoundTripWithout leaves out some regions that seem lost.
+func (v *View) MajorityRoundTripWithout(lost roster.Regions, now time.Duration) time.Duration {
+	regions := slices.DeleteFunc(v.Nearest(now), lost.Has)
 	if len(regions) < v.roster.Majority() {
 		return unmeasured
 	}

@@ -92,5 +92,5 @@ func (r *Replicator) coordinatorFor(region roster.Region, slot auction.Slot, ret
 // not depend on a bid's size or holders, so that regions rank each other alike from one launch to the next.
 func (r *Replicator) soonest() time.Duration {
 	live := r.Peers.Live(r.Now)
-	return r.stamps.Date(live, r.Peers.Floor(roster.Regions(0).With(r.Self.Region), live, r.Now)+usualSync).At.Time() - r.NetworkTime
+	return max(r.stamps.LongestNotice(), r.Peers.Floor(roster.Regions(0).With(r.Self.Region), live, r.Now)+usualSync)
 }

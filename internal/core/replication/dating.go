@@ -10,7 +10,7 @@ import (
 )
 
 // A bid's date is the links' floor, and a slack for its copies and syncs. A late date delays every relay,
-// and an early one only makes dated requests wait for receipts. So the slack covers the usual copy, and not the slow ones.
+// and an early one only makes dated requests wait for receipts. So the slack covers only the quick copies.
 
 const (
 	// usualSync is the slack of a bid with no bytes, until some have been timed.
@@ -64,7 +64,7 @@ func (r *Replicator) time(f *facts, m *message.Receipt) {
 // usualSlack allows for half of the bytes, since most leave while the bid is uploaded and checked.
 func (r *Replicator) usualSlack(bytes int) time.Duration { return usualSync + r.TransferTime(bytes)/2 }
 
-// slack would have been enough for half of this slot's last receipts. Those that it lacks count as usual, so one slow bid changes nothing.
+// slack would have been enough for a quarter of this slot's last receipts. Those that it lacks count as usual, so one slow bid changes nothing.
 func (r *Replicator) slack(bytes int) time.Duration {
 	excesses := make([]time.Duration, timings)
 	for i, t := range r.timings {
@@ -73,7 +73,7 @@ func (r *Replicator) slack(bytes int) time.Duration {
 		}
 	}
 	slices.Sort(excesses)
-	return min(max(r.usualSlack(bytes)+excesses[timings/2-1], 0), maxSlack)
+	return min(max(r.usualSlack(bytes)+excesses[timings/4-1], 0), maxSlack)
 }
 
 // date dates a valid bid that has been launched to its holders.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 const (
@@ -70,8 +71,13 @@ func (r *Replicator) Underway(key auction.Key, rank *auction.Rank) bool {
 // Lead returns how long a bid that is found valid here takes to be served everywhere.
 func (r *Replicator) Lead() time.Duration { return r.soonest() }
 
-// MissesARegion reports whether any seems lost.
-func (r *Replicator) MissesARegion() bool { return r.stamps.Silent() != 0 }
+// Silent returns the regions that seem lost.
+func (r *Replicator) Silent() roster.Regions { return r.stamps.Silent() }
+
+// AliveUntil returns when a region will first seem so, unless it is heard from.
+func (r *Replicator) AliveUntil(region roster.Region) time.Duration {
+	return r.stamps.AliveUntil(region)
+}
 
 // overtaken reports whether a better bid is stored, or still being tried.
 func (r *Replicator) overtaken(bid *auction.Bid) bool {

@@ -209,10 +209,10 @@ func TestADatesSlackFollowsHowLongCopiesTake(t *testing.T) {
 	assert.Equal(t, first, launch(100*ms), "one slow bid changes nothing")
 	launch(100 * ms)
 	launch(100 * ms)
-	assert.Equal(t, 100*ms, launch(time.Second/2))
-	assert.Equal(t, 100*ms, launch(time.Second/2))
-	launch(time.Second / 2)
-	launch(time.Second / 2)
+	assert.Equal(t, first, launch(100*ms), "a third of the copies were quick")
+	for range 5 {
+		assert.Equal(t, 100*ms, launch(time.Second/2))
+	}
 	assert.Equal(t, maxSlack, launch(0))
 	now += r.SlotDuration
 	assert.Equal(t, first, launch(0))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
 // A region's words lead the clock by their way to the farthest region that counts on them, so a relay has proof of a moment
@@ -15,12 +16,16 @@ import (
 const (
 	// Beat is how often words are pushed while proposers may ask.
 	Beat = 10 * time.Millisecond
+	// earlyBeat allows for a timer that was set for a beat before network time was slewed.
+	earlyBeat = Beat / 20
 	// hop allows for a message's way within a region.
 	hop = 2 * time.Millisecond
 	// wordPad is how much longer a word lasts than its way takes. A whole beat would save the farthest relay 1 ms, and cost each bid 4.
 	wordPad = Beat/2 + hop
 	// maxJitter is the most that a date allows for. More is a queue, and would only delay every bid.
 	maxJitter = 25 * time.Millisecond
+	// longestLead leaves room for rounding.
+	longestLead = (maxLead - 1) * time.Millisecond
 	// maxDate is the furthest ahead that a relay with a right clock dates a bid.
 	maxDate = 2 * maxLead
 )
@@ -29,17 +34,29 @@ const (
 type plan struct {
 	until time.Duration
 	live  roster.Regions
-	// listeners count on this region's words.
-	listeners roster.Regions
-	// lead is this region's, and longestLead any region's.
-	lead, longestLead time.Duration
-	// notice is how far ahead news from this region must be dated.
-	notice time.Duration
+	// listeners count on this region's words, and it counts on those of speakers.
+	listeners, speakers roster.Regions
+	// lead is the one that this region uses. pad is wordPad, or less over short links.
+	lead, pad time.Duration
+	// ways has how long news from here may take to each region, and leads the most that each may use.
+	ways, leads [roster.MaxRegions]time.Duration
 }
 
 func (t *Table) planned() *plan {
-	if h := t.host; t.plan.live == 0 || h.Now >= t.plan.until {
-		t.plan = t.makePlan()
+	h := t.host
+	if t.plan.live != 0 && h.Now < t.plan.until {
+		return &t.plan
+	}
+	next := t.makePlan()
+	if t.plan.live != 0 && next.live != t.plan.live {
+		t.former, t.former.until = t.plan, h.Now+2*h.Peers.Farthest()
+	}
+	// Regions notice a change at different times, and news is on its way that was dated before it.
+	if t.plan = next; h.Now < t.former.until {
+		t.plan.lead = min(next.lead, t.former.lead)
+		for region := range next.live.All {
+			t.plan.leads[region] = max(next.leads[region], t.former.leads[region])
+		}
 	}
 	return &t.plan
 }
@@ -62,21 +79,53 @@ func (t *Table) makePlan() plan {
 		for _, speaker := range speakers[:h.Roster.Majority()-1] {
 			if farthest[speaker] = max(farthest[speaker], h.Peers.OneWay(speaker, listener)); speaker == h.Self.Region {
 				p.listeners = p.listeners.With(listener)
+			} else if listener == h.Self.Region {
+				p.speakers = p.speakers.With(speaker)
 			}
 		}
 	}
 	// Over short links a relay that waits fetches that at once.
-	pad := min(wordPad, slices.Max(farthest[:]))
-	leadOf := func(region roster.Region) time.Duration {
-		return min(farthest[region]+pad, (maxLead-1)*time.Millisecond)
-	}
-	p.lead = min(leadOf(h.Self.Region), 2*h.Peers.Reach(h.Now)) // one that hears nobody has no use for a lead
+	p.pad = min(wordPad, slices.Max(farthest[:]))
+	cuts := slices.ContainsFunc(t.window.Auctions(), func(a *window.Auction) bool { return len(a.Lanes()) > 0 })
 	for region := range p.live.All {
-		p.longestLead = max(p.longestLead, leadOf(region))
-		margin := min(max(h.Peers.Jitter(region), hop), maxJitter, 4*pad)
-		p.notice = max(p.notice, h.Peers.OneWay(h.Self.Region, region)+leadOf(region)+margin)
+		margin := min(max(h.Peers.Jitter(region), hop), maxJitter, 4*p.pad)
+		p.ways[region], p.leads[region] = h.Peers.OneWay(h.Self.Region, region)+margin, min(farthest[region]+p.pad, longestLead)
+		// No cut is stamped further ahead than the longest lead, however long its way. It must still come before its moment is spoken for.
+		for other := range p.live.All {
+			if cuts {
+				p.leads[region] = min(p.leads[region], max(longestLead-h.Peers.OneWay(other, region)-2*hop, p.pad))
+			}
+		}
 	}
+	p.lead = min(p.leads[h.Self.Region], 2*h.Peers.Reach(h.Now)) // one that hears nobody has no use for a lead
 	return p
+}
+
+// leadAt returns how much of a lead is used at a network time. Words move on only at the beats at which they
+// are pushed, so news has until the next of those.
+func (p *plan) leadAt(lead, networkTime time.Duration) time.Duration {
+	return max(lead+earlyBeat-SinceBeat(networkTime+earlyBeat), min(lead, p.pad))
+}
+
+// SinceBeat returns how long before a network time the last beat was.
+func SinceBeat(networkTime time.Duration) time.Duration { return (networkTime%Beat + Beat) % Beat }
+
+// notice returns how far ahead news must be dated if it leaves now.
+func (t *Table) notice() (notice time.Duration) {
+	p := t.planned()
+	for region := range p.live.All {
+		notice = max(notice, p.ways[region]+p.leadAt(p.leads[region], t.host.NetworkTime+p.ways[region]))
+	}
+	return notice
+}
+
+// LongestNotice returns that for news which arrives just after a beat.
+func (t *Table) LongestNotice() (longest time.Duration) {
+	p := t.planned()
+	for region := range p.live.All {
+		longest = max(longest, p.ways[region]+p.leads[region])
+	}
+	return longest
 }
 
 func (t *Table) live() (live roster.Regions) {
@@ -98,7 +147,7 @@ func (t *Table) Listeners() roster.Regions { return t.planned().listeners }
 
 // Date dates a bid that this relay has found valid, and whose receipts from some regions should be everywhere after a wait.
 func (t *Table) Date(to roster.Regions, wait time.Duration) message.Date {
-	return message.Date{At: min(t.after(max(wait, t.planned().notice))+1, t.now()+maxDate), Entry: t.host.Self.ID, To: to}
+	return message.Date{At: min(t.after(max(wait, t.notice()))+1, t.now()+maxDate), Entry: t.host.Self.ID, To: to}
 }
 
 // CutStamp returns the time from which a cut that is issued now counts.

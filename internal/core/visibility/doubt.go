@@ -6,24 +6,34 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/agreement"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-// quiet spans two of the beats at which every region's words come.
-const quiet = 4*Beat + 2*hop
+const (
+	// quiet spans two of the beats at which every region's words come.
+	quiet = 4*Beat + 2*hop
+	// lateBeat allows for a region's words to be gathered.
+	lateBeat = Beat / 2
+)
 
 // listening is how a voter tells that a region may be lost.
 type listening struct {
-	// heardAt has the last message from each region's voters.
-	heardAt [roster.MaxRegions]time.Duration
+	// heardAt has the last message from each region's voters, and pushedAt the last that brought their words unasked.
+	heardAt, pushedAt [roster.MaxRegions]time.Duration
 	// beatingSince is since when words have been pushed, or Forever.
 	beatingSince time.Duration
 }
 
 // Heard notes that a message has come from a relay.
-func (t *Table) Heard(from roster.RelayID) {
+func (t *Table) Heard(from roster.RelayID, m message.Message) {
 	if h := t.host; h.Roster.Votes(from) {
-		t.heardAt[h.Roster.RegionOf(from)] = h.Now
+		region := h.Roster.RegionOf(from)
+		t.heardAt[region] = h.Now
+		if _, pushed := m.(*message.Said); pushed {
+			t.pushedAt[region] = h.Now
+		}
 	}
 }
 
@@ -42,6 +52,36 @@ func (t *Table) Silent() roster.Regions {
 		}
 	}
 	return silent.Without(h.Self.Region)
+}
+
+// nextFrom returns by when another region should be heard from again. That is Forever unless words are pushed.
+func (t *Table) nextFrom(region roster.Region) time.Duration {
+	if t.beatingSince == host.Forever || region == t.host.Self.Region {
+		return host.Forever
+	}
+	beats := 2 * Beat
+	if t.planned().speakers.Has(region) {
+		beats = Beat
+	}
+	return t.heardAt[region] + beats + lateBeat + 2*t.host.Peers.Queueing()
+}
+
+// AliveUntil returns when a region will have missed a beat, which is the first sign of its loss. That is Forever unless it pushes its words.
+func (t *Table) AliveUntil(region roster.Region) time.Duration {
+	if t.heardAt[region]-t.pushedAt[region] > quiet || t.host.HeldUpWithin(hop) {
+		return host.Forever
+	}
+	return t.nextFrom(region)
+}
+
+// reach returns how far ahead this voter may speak. Its word stands still from a region's missed beat until that is heard or doubted.
+// It might otherwise pass a bid whose news was lost with that region, and tie with the voters that had it.
+func (t *Table) reach() time.Duration {
+	p, late := t.planned(), time.Duration(0)
+	for region := range (p.live &^ t.Silent()).All {
+		late = max(late, t.host.Now-t.nextFrom(region))
+	}
+	return max(p.leadAt(p.lead, t.host.NetworkTime)-late, -overdue.Time())
 }
 
 func (t *Table) isQuiet(region roster.Region) bool {

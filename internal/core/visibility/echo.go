@@ -40,7 +40,7 @@ func (t *Table) Speak() {
 	if t.spoken == never {
 		t.spoken = t.after(t.startedAt + maxLead*time.Millisecond - h.Now)
 	}
-	until := t.after(t.planned().lead) + 1
+	until := t.after(t.reach()) + 1
 	if until <= t.spoken {
 		return
 	}

@@ -101,7 +101,7 @@ func (t *Table) DateOf(id auction.Hash) (first *message.Date) {
 
 // VisibleFrom returns the time from which a bid that is stored just now is served. Voters have spoken past one that has missed its date.
 func (t *Table) VisibleFrom(id auction.Hash) time.Duration {
-	at := t.after(t.planned().longestLead)
+	at := t.after(slices.Max(t.planned().leads[:]))
 	if date := t.DateOf(id); date != nil {
 		at = date.At
 	}

@@ -45,7 +45,8 @@ type Table struct {
 	expected []expected
 	// unreliable are the regions whose last bid was not stored in time.
 	unreliable roster.Regions
-	plan       plan
+	// former is the plan from before the last change of regions.
+	plan, former plan
 
 	words *agreement.Words
 	// spoken is the first moment that this voter has not given its word on.

@@ -73,8 +73,13 @@ func bidOf(wei uint64) *auction.Bid {
 }
 
 func TestADateLeavesTimeForItsNewsToOutrunEveryWord(t *testing.T) {
+	for now := start; now < start+message.MilliOf(Beat); now++ {
+		// The other regions' leads are the same as this one's.
+		r := newRelayAfar(100 * time.Millisecond).at(now)
+		date := r.Date(0b111, 0).At
+		assert.Equal(t, r.at(now+50+message.MilliOf(hop)).speaks(), date, "it is the first moment that is still open when its news comes")
+	}
 	r := newRelayAfar(100 * time.Millisecond)
-	assert.Greater(t, r.Date(0b111, 0).At, r.speaks()+50)
 	assert.Equal(t, start+301, r.Date(0b111, 300*time.Millisecond).At)
 	assert.Equal(t, start+maxDate, r.Date(0b111, time.Hour).At)
 }

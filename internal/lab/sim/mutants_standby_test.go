@@ -5,6 +5,6 @@ var standbyMutants = []mutant{
 	{"a standby waits to be outbid", Once, "admission/standby.go", "w.Standby && !a.Due(w.arrived+confirmAfter)", "false"},
 	{"a standby takes over if it hears of no launch", Progress, "admission/admission.go", "\ta.takeOver()\n", ""},
 	{"a standby takes over once a date is missed", Progress, "replication/flights.go", "date != nil && !r.Due(", "date == nil || r.Now > 0 || !r.Due("},
-	{"a standby waits for no lost region", Progress, "admission/standby.go", " && !a.config.Replicator.MissesARegion()", ""},
+	{"a standby waits for no lost region", Progress, "admission/standby.go", " && a.config.Replicator.Silent() == 0", ""},
 	{"a bid that is underway is not launched again", Once, "replication/flights.go", "return rank.Beats(r.storedRank(key)) &&", "return false &&"},
 }

@@ -67,6 +67,16 @@ func TestNoDateIsRefusedWhenThatLeavesABareQuorum(t *testing.T) {
 	knownbug.Expect(t, "R13", breach)
 }
 
+// v0.6.1 refused 21 of these requests.
+func TestFewDatesAreRefusedWhenTwoRegionsOfFiveAreCutOff(t *testing.T) {
+	t.Parallel()
+	got := &tally{}
+	for seed := range uint64(100) {
+		loseAsABidIsStored(t, seed, 5, 1, 2, got)
+	}
+	assert.LessOrEqual(t, got.refused, 21, "VIOLATION of %s: %v", Available, got)
+}
+
 // Voters that have restarted since an auction opened hold none of its pledges, so the others' copies are never enough.
 func TestABareQuorumRefusesNoDateForAPledgeThatOneRegionWillNotHold(t *testing.T) {
 	tellOfCollateral(t, func(s story) {

@@ -1,0 +1,84 @@
+package visibility
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
+)
+
+// hears takes a push from each of some voters.
+func (r relay) hears(voters ...roster.RelayID) relay {
+	for _, voter := range voters {
+		r.Heard(voter, &message.Said{})
+	}
+	return r
+}
+
+func TestAWordStandsStillFromAMissedBeatUntilItsRegionIsDoubted(t *testing.T) {
+	r := newRelayAfar(160 * time.Millisecond)
+	r.Beating(0)
+	r.hears(3, 6)
+	stopped := r.at(start + 30).hears(3).speaks()
+	assert.Less(t, stopped, start+30+80)
+	assert.Equal(t, stopped, r.at(start+40).hears(3).speaks())
+	assert.Greater(t, r.at(start+50).hears(3).speaks(), start+50+80)
+}
+
+func TestOnlyARegionThatPushesItsWordsCanMissABeat(t *testing.T) {
+	r := newRelayAfar(160 * time.Millisecond).hears(3)
+	assert.Equal(t, host.Forever, r.AliveUntil(1), "no words are pushed")
+	r.Beating(0)
+	r.Heard(6, &message.State{})
+	assert.Equal(t, start.Time()+Beat+lateBeat, r.AliveUntil(1))
+	assert.Equal(t, host.Forever, r.AliveUntil(2))
+}
+
+func TestWordsLeadByLessOverLongLinksWhileBidsMayBeCut(t *testing.T) {
+	r := newRelayAfar(260 * time.Millisecond)
+	assert.Greater(t, r.speaks(), start+130)
+	bid := bidOf(5).Sequenced(1)
+	a, _ := r.window.Learn(bid)
+	r.window.Parent(bid.Key).Lanes, _ = register.Lanes{}.Merge(register.Step{Bid: bid, Deadline: host.Forever})
+	assert.NotEmpty(t, a.Lanes())
+	stamp := r.at(start + 100).CutStamp()
+	assert.GreaterOrEqual(t, stamp, r.at(start+100+130).speaks().Time())
+}
+
+func TestLeadsWidenOnlyOnceDatesHaveAllowedForThat(t *testing.T) {
+	h := host.New(rostertest.Voters(1, 1, 1), 0, 12*time.Second, 1, 0)
+	table := New(h, window.New(h, func() {}))
+	// Region 2 is far away, and counts on this one only once region 1 is lost.
+	const near, far = 20 * time.Millisecond, 80 * time.Millisecond
+	run := func(span time.Duration, lost bool) (lead time.Duration) {
+		for until := h.Now + span; h.Now < until; lead = table.planned().lead {
+			h.Woke()
+			h.Begin(h.Now+Beat, h.Now+Beat, h.Now+Beat)
+			for voter, oneWay := range []time.Duration{1: near, 2: far} {
+				if voter == 0 || voter == 1 && lost {
+					continue
+				}
+				state := &message.State{Asked: h.Stamp(), Abilities: message.Answers, Presence: make([]message.Presence, 3), Paths: []message.Path{{RoundTrip: 2 * oneWay}, {RoundTrip: 2 * near}, {RoundTrip: 2 * near}}}
+				state.Asked.At -= 2 * oneWay
+				state.Presence[3-voter].Age, state.Presence[voter].Voters[0] = time.Hour, message.Answers
+				h.Peers.Heard(roster.RelayID(voter), state, h.Now)
+			}
+			h.Peers.Refresh(message.Answers, h.Now)
+		}
+		return lead
+	}
+	assert.Equal(t, near+wordPad, run(2*time.Second, false))
+	for table.planned().live.Has(1) {
+		run(Beat, true)
+	}
+	assert.GreaterOrEqual(t, table.LongestNotice(), 2*far+wordPad)
+	assert.Equal(t, near+wordPad, run(far, true))
+	assert.Equal(t, far+wordPad, run(2*far, true))
+}
