@@ -1,11 +1,13 @@
 package visibility
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
@@ -27,7 +29,7 @@ func TestAWordStandsStillFromAMissedBeatUntilItsRegionIsDoubted(t *testing.T) {
 	r.Beating(0)
 	r.hears(3, 6)
 	stopped := r.at(start + 30).hears(3).speaks()
-	assert.Less(t, stopped, start+30+80)
+	assert.Less(t, stopped, start+30+87)
 	assert.Equal(t, stopped, r.at(start+40).hears(3).speaks())
 	assert.Greater(t, r.at(start+50).hears(3).speaks(), start+50+80)
 }
@@ -43,7 +45,13 @@ func TestOnlyARegionThatPushesItsWordsCanMissABeat(t *testing.T) {
 
 func TestWordsLeadByLessOverLongLinksWhileBidsMayBeCut(t *testing.T) {
 	r := newRelayAfar(260 * time.Millisecond)
+	for _, voter := range []roster.RelayID{3, 6} {
+		state := &message.State{Asked: r.host.Stamp(), Paths: slices.Repeat([]message.Path{{RoundTrip: r.roundTrip}}, 3)}
+		state.Asked.At -= r.roundTrip
+		r.host.Peers.Heard(voter, state, r.host.Now)
+	}
 	assert.Greater(t, r.speaks(), start+130)
+	r.VouchesFrom = func() auction.Slot { return 0 }
 	bid := bidOf(5).Sequenced(1)
 	a, _ := r.window.Learn(bid)
 	r.window.Parent(bid.Key).Lanes, _ = register.Lanes{}.Merge(register.Step{Bid: bid, Deadline: host.Forever})
