@@ -154,17 +154,27 @@ func (w *Words) InEveryQuorum(bid *auction.Bid, moment message.Milli) bool {
 
 // PassedBySomeRegion reports whether most of some region's voters are known to echo less than a bid at a moment.
 func (w *Words) PassedBySomeRegion(bid *auction.Bid, moment message.Milli) bool {
-	lower := w.reaching(moment)
-	unread := lower
+	lower := w.reaching(moment) &^ w.matching(bid, moment)
+	return slices.ContainsFunc(w.regions, func(region Voters) bool { return 2*bits.OnesCount64(lower&region) > bits.OnesCount64(region) })
+}
+
+// LastMatched reports whether a quorum's words reach one moment, and echo a bid or a better one as far as they go towards a later.
+func (w *Words) LastMatched(bid *auction.Bid, since, moment message.Milli) bool {
+	return w.isQuorum(w.reaching(since) & w.matching(bid, moment))
+}
+
+// matching returns the voters whose last echo up to a moment may be of a bid or a better one.
+func (w *Words) matching(bid *auction.Bid, moment message.Milli) (voters Voters) {
+	unread := Everyone
 	for _, e := range slices.Backward(w.of(bid.Key)) {
 		if e.from > moment {
 			continue
 		} else if e.bid == nil || e.bid != nothing && register.Compare(e.bid, bid) >= 0 {
-			lower &^= e.voters & unread
+			voters |= e.voters & unread
 		}
 		unread &^= e.voters
 	}
-	return slices.ContainsFunc(w.regions, func(region Voters) bool { return 2*bits.OnesCount64(lower&region) > bits.OnesCount64(region) })
+	return voters
 }
 
 func (w *Words) of(key auction.Key) []echo {

@@ -208,11 +208,11 @@ func (s *Server) announceLeader(a *window.Auction) {
 	}
 }
 
-// mayWinOnlyLater reports whether some region has heard of a leader too late to echo it yet, so that a proposer may still get the last.
+// mayWinOnlyLater reports whether voters may have heard of a leader too late to echo it yet, so that a proposer may still get the last.
 func (s *Server) mayWinOnlyLater(a *window.Auction, bid, last *auction.Bid) bool {
 	h, words := s.host, s.gossip.Visibility.Words()
 	now := message.MilliOf(h.NetworkTime)
-	if register.Compare(bid, last) <= 0 || !words.PassedBySomeRegion(bid, now) || a.Register.Outdated(last, h.Now) || a.Lanes().Outdate(a.Key, last, h.Now) {
+	if register.Compare(bid, last) <= 0 || !s.gossip.Visibility.MayBePassed(bid, dateOf(a, bid)) || a.Register.Outdated(last, h.Now) || a.Lanes().Outdate(a.Key, last, h.Now) {
 		return false
 	}
 	if winner, proved := words.Winner(a.Key, now); proved && register.Compare(winner, bid) >= 0 {
@@ -220,6 +220,16 @@ func (s *Server) mayWinOnlyLater(a *window.Auction, bid, last *auction.Bid) bool
 	}
 	h.WakeAt(h.Now + recheck)
 	return true
+}
+
+// dateOf returns when a leader became visible.
+func dateOf(a *window.Auction, leader *auction.Bid) time.Duration {
+	held := &a.Register
+	if leader.Replaceable() {
+		held = a.Lanes().Of(leader.Rank.Builder)
+	}
+	at, _ := held.Reaches(leader)
+	return at
 }
 
 // servedUntil reports whether a query that names a root, or with zero none, would be served from an auction, and until when.

@@ -86,7 +86,7 @@ func (t *Table) makePlan() plan {
 	}
 	// Over short links a relay that waits fetches that at once.
 	p.pad = min(wordPad, slices.Max(farthest[:]))
-	cuts := slices.ContainsFunc(t.window.Auctions(), func(a *window.Auction) bool { return len(a.Lanes()) > 0 })
+	cuts := slices.ContainsFunc(t.window.Auctions(), func(a *window.Auction) bool { return a.Lanes().Any() })
 	for region := range p.live.All {
 		margin := min(max(h.Peers.Jitter(region), hop), maxJitter, 4*p.pad)
 		p.ways[region], p.leads[region] = h.Peers.OneWay(h.Self.Region, region)+margin, min(farthest[region]+p.pad, longestLead)

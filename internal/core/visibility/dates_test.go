@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/tollgate-relay/tollgate/internal/core/agreement"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -50,12 +51,15 @@ func TestWordsLeadByLessOverLongLinksWhileBidsMayBeCut(t *testing.T) {
 		state.Asked.At -= r.roundTrip
 		r.host.Peers.Heard(voter, state, r.host.Now)
 	}
+	for range 40 { // an estimate is slow to rise
+		r.at(start)
+	}
 	assert.Greater(t, r.speaks(), start+130)
 	r.VouchesFrom = func() auction.Slot { return 0 }
 	bid := bidOf(5).Sequenced(1)
 	a, _ := r.window.Learn(bid)
 	r.window.Parent(bid.Key).Lanes, _ = register.Lanes{}.Merge(register.Step{Bid: bid, Deadline: host.Forever})
-	assert.NotEmpty(t, a.Lanes())
+	assert.True(t, a.Lanes().Any())
 	stamp := r.at(start + 100).CutStamp()
 	assert.GreaterOrEqual(t, stamp, r.at(start+100+130).speaks().Time())
 }
@@ -89,4 +93,15 @@ func TestLeadsWidenOnlyOnceDatesHaveAllowedForThat(t *testing.T) {
 	assert.GreaterOrEqual(t, table.LongestNotice(), 2*far+wordPad)
 	assert.Equal(t, near+wordPad, run(far, true))
 	assert.Equal(t, far+wordPad, run(2*far, true))
+}
+
+func TestALateBidMayHaveBeenPassedUntilAQuorumIsKnownToEchoIt(t *testing.T) {
+	r, bid := newRelay(), bidOf(5)
+	assert.False(t, r.at(start+lateness).MayBePassed(bid, start.Time()))
+	assert.True(t, r.at(start+lateness+1).MayBePassed(bid, start.Time()))
+	for _, voter := range []roster.RelayID{0, 1, 3, 4} {
+		r.words = r.words.Say(voter, start, start+10, 0, []agreement.Echo{{Key: bid.Key, Bid: bid, From: start}}, 0)
+	}
+	assert.False(t, r.MayBePassed(bid, start.Time()))
+	assert.True(t, r.at(start+lapse).MayBePassed(bid, start.Time()), "their echoes may have fallen since")
 }

@@ -68,10 +68,10 @@ func (t *Table) nextFrom(region roster.Region) time.Duration {
 
 // AliveUntil returns when a region will have missed a beat, which is the first sign of its loss. That is Forever unless it pushes its words.
 func (t *Table) AliveUntil(region roster.Region) time.Duration {
-	if t.heardAt[region]-t.pushedAt[region] > quiet || t.host.HeldUpWithin(hop) {
+	if region == t.host.Self.Region || t.heardAt[region]-t.pushedAt[region] > quiet || t.host.HeldUpWithin(hop) || t.beatingSince == host.Forever {
 		return host.Forever
 	}
-	return t.nextFrom(region)
+	return t.nextFrom(region) + t.jitter(region)
 }
 
 // reach returns how far ahead this voter may speak. Its word stands still from a region's missed beat until that is heard or doubted.
@@ -85,7 +85,11 @@ func (t *Table) reach() time.Duration {
 }
 
 func (t *Table) isQuiet(region roster.Region) bool {
-	return t.host.Now-t.heardAt[region] > quiet+2*t.host.Peers.Queueing()
+	return t.host.Now-t.heardAt[region] > quiet+t.jitter(region)+2*t.host.Peers.Queueing()
+}
+
+func (t *Table) jitter(region roster.Region) time.Duration {
+	return min(t.host.Peers.Jitter(region), maxJitter)
 }
 
 // doubted returns the voters that may be lost. One that is about to speak past a bid that others may echo goes by less.
@@ -102,7 +106,11 @@ func (t *Table) doubted(passing bool) agreement.Voters {
 	}
 	// A pushed word that is further behind than any bid can hold it is a lost voter's.
 	if passing && t.host.Now-quiet-2*t.host.Peers.Farthest() > t.beatingSince {
-		spare = t.words.OrTrailing(spare, t.after(-t.host.Peers.Farthest()-2*Beat)-lateness)
+		var jitter time.Duration
+		for region := range t.planned().live.All {
+			jitter = max(jitter, t.jitter(region))
+		}
+		spare = t.words.OrTrailing(spare, t.after(-t.host.Peers.Farthest()-2*Beat-jitter)-lateness)
 	}
 	return spare
 }

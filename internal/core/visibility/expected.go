@@ -143,7 +143,9 @@ func (t *Table) Stranded(yield func(Stranded) bool) {
 			// Copies from a live region are nearly always only slow, and more would slow them further.
 			due := e.date.At + lateness
 			if t.Silent().Has(entry) {
-				due = e.copiedAt + message.MilliOf(h.Peers.OneWay(entry, region)+h.Peers.OneWay(region, h.Self.Region)) + overdue
+				// No copy left after the region's last message did.
+				left := t.after(t.heardAt[entry] - h.Peers.OneWay(entry, h.Self.Region) - h.Now)
+				due = min(e.copiedAt, left) + message.MilliOf(h.Peers.OneWay(entry, region)+h.Peers.OneWay(region, h.Self.Region)) + overdue
 			}
 			if t.now() > due {
 				awaited = awaited.Without(region)
