@@ -104,11 +104,11 @@ func (t *Table) makePlan() plan {
 // leadAt returns how much of a lead is used at a network time. Words move on only at the beats at which they
 // are pushed, so news has until the next of those.
 func (p *plan) leadAt(lead, networkTime time.Duration) time.Duration {
-	return max(lead+earlyBeat-SinceBeat(networkTime+earlyBeat), min(lead, p.pad))
+	return max(lead+earlyBeat-sinceBeat(networkTime+earlyBeat), min(lead, p.pad))
 }
 
-// SinceBeat returns how long before a network time the last beat was.
-func SinceBeat(networkTime time.Duration) time.Duration { return (networkTime%Beat + Beat) % Beat }
+// sinceBeat returns how long before a network time the last beat was.
+func sinceBeat(networkTime time.Duration) time.Duration { return (networkTime%Beat + Beat) % Beat }
 
 // notice returns how far ahead news must be dated if it leaves now.
 func (t *Table) notice() (notice time.Duration) {

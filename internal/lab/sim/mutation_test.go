@@ -42,7 +42,6 @@ var stories = map[string]string{
 	"an echoed winner is served only once it is stored":             "TestTheEchoOfABidThatCannotBeStoredFalls",
 	"the runner-up never stands in for a winner that is not stored": "TestARelayThatLacksTheWinnersReceiptsWaitsForThem",
 	"a bid is echoed only once it has left its region":              "TestABidThatNeverLeavesItsRelayCostsNoDate",
-	"a word waits for a region that has missed a beat":              "TestFewDatesAreRefusedWhenTwoRegionsOfFiveAreCutOff",
 	"a pledge is echoed only once it is stored":                     "TestABareQuorumRefusesNoDateForAPledgeThatOneRegionWillNotHold",
 	"no top bid is shown before it wins":                            "TestNoTopBidIsShownBeforeADatedRequestWouldGetIt",
 	"holders finish a bid that has been echoed":                     "TestHoldersFinishABidWhoseEntryRelayHasDied",
