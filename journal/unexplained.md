@@ -19,7 +19,7 @@ Testers (models) found these to be worse than in an earlier build. None was trac
 
 | Where | What |
 |---|---|
-| Random faults on links of up to 250 ms | No relay answered 18 of 654 rounds, and 27 of 670, where v0.6.1 left 3 of 676 and 13 of 665. No more slots went unsold. That was before dates allowed for jitter, and was not run again ([the check](independent-check-agreement.md)) |
+| Random faults on links of up to 250 ms | [Two causes](sooner-dates.md#refusals) are mended in the simulator. On running relays, no relay answered 18 of 654 rounds, and 27 of 670, where v0.6.1 left 3 of 676 and 13 of 665. No more slots went unsold. That was before dates allowed for jitter, and was not run again ([the check](independent-check-agreement.md)) |
 | Staked bids with healthy simulators | A bid took 234 ms to be everywhere at the median, where it had taken 195 ([J4](bugs/j4-slow-second-opinion.md)) |
 
 Of 37,000 fresh seeds, 25,500 ran at 9bd3c775 and 11,500 at 8ec93e80. Three failed, and two of those are [explained](bugs/t-spoilt-twin.md). Later commits play them differently, so their passing there shows nothing.

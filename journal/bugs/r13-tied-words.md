@@ -61,6 +61,24 @@ With the first round left as it is, the same second round refused 2 and 13 in th
 Since relays [agree beside the copy](../beside-the-copy.md), words lead by up to 90 ms where they led by 30. With two regions of five cut off, 57 of 7,500 requests are refused where 21 were.
 In the eight seeds that were read, the low voter had mostly spoken for the date before it knew of the bid, or before both lost regions had been silent for long enough.
 
+## Waiting for a missed beat
+
+A low voter had usually spoken for the date in the 44 ms that it takes to doubt a region. A wrong doubt is costly, so that time cannot be shorter. But a word that stands still costs only the wait.
+So a word now stops when any region misses a beat, after 15 or 25 ms, and goes on once that region is heard or doubted. It falls at most 30 ms behind the clock.
+
+| Refused | v0.6.1 | Longer leads | Now |
+|---|---|---|---|
+| Two regions of five are cut off, of 7,500 | 21 | 57 | 6 |
+| The same, with words already pushed | Not run | 27 | 12 |
+| One of three, of 20,000 | 118 | 185 | 58 |
+| The same, with words already pushed | Not run | 34 | 65 |
+
+A word that may not fall behind the clock left 174 in the third row. In the first, requests wait 90 ms at the median where they waited 57, since words start to be pushed only at the cut.
+What remains is a `Valid` that is lost within a beat of its arrival, at a voter that speaks for its date just then. With three regions, the finishing of a bid can also outlast a request.
+
+The rule first made more refusals on links that vary by 30 ms. Live regions were doubted, and a lost one's last bid was finished late. Doubts now allow for a link's jitter.
+`TestADateAllowsForItsLinksJitter` on six sets of seeds then refused 4 requests of 144,000. Before any change it refused 4 on three sets.
+
 ## With pledges on starved machines
 
 A tester (a model) froze one region of five in each of 15 bursts, on running relays at 8188f308. Four to six small networks shared four cores, so their links ran up to 50 ms late.
