@@ -16,9 +16,11 @@ const usualBytes = 1_000_000
 // Choose picks the holders for a bid that enters here: enough voters in each of the nearest majority of regions.
 // Unless the network is crowded it adds those that get the bid everywhere sooner, and at least one, so that no bid waits for a region's death
 // to be noticed. A region that has slow disks, has gone quiet or is remiss gets its copy, and so its chance to catch up, but is raced by the next.
+// However few are chosen, a majority are regions that have not fallen silent.
 func (r *Replicator) Choose(slot auction.Slot) (holders placement.Placement) {
 	regions, prompt, leastPrompt := r.Peers.Nearest(r.Now), 0, r.Roster.Majority()
-	useful := leastPrompt
+	useful, silent := leastPrompt, r.stamps.Silent()
+	var heard placement.Placement
 	if !r.pace.Crowded {
 		leastPrompt++
 		regions, useful = r.usefulFirst(regions)
@@ -32,12 +34,18 @@ func (r *Replicator) Choose(slot auction.Slot) (holders placement.Placement) {
 		if holders = append(holders, able[:copies]); ahead >= copies && !r.Peers.Quiet(region, r.Now) && !r.remiss.Has(region) {
 			prompt++
 		}
-		if prompt >= leastPrompt && len(holders) >= useful {
+		if !silent.Has(region) {
+			heard = append(heard, able[:copies])
+		}
+		if prompt >= leastPrompt && len(holders) >= useful && len(heard) >= r.Roster.Majority() {
 			break
 		}
 	}
 	switch last := len(holders) - 1; {
 	case prompt < r.Roster.Majority(): // if most are behind, more copies would make it worse
+		if len(heard) >= r.Roster.Majority() {
+			holders = heard
+		}
 		return holders[:min(len(holders), r.Roster.Majority())]
 	case prompt > useful: // the second group is served last
 		return slices.Concat(holders[:1], holders[last:], holders[1:last])

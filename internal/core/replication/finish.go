@@ -25,10 +25,13 @@ const (
 
 func (r *Replicator) finishStranded() {
 	// Its copies may only be waiting for cores, disks or interfaces, and more would wait behind them.
-	if !r.node.Asked() || r.Peers.ShortOfCPU(r.Now) || r.Peers.Prompt(r.Now)&message.PromptDisk == 0 || r.Peers.Backlog() > longBacklog {
+	if !r.node.Asked() || r.Peers.ShortOfCPU(r.Now) || r.Peers.Backlog() > longBacklog {
 		return
 	}
 	for stranded := range r.stamps.Stranded {
+		if r.Peers.Prompt(r.Now)&message.PromptDisk == 0 && !stranded.Lost {
+			continue
+		}
 		f := r.facts[stranded.ID]
 		if f == nil || f.bid == nil || f.copy == nil || f.finishes == maxFinishes || f.finishes > 0 && !r.Due(f.finishAt) {
 			continue

@@ -129,6 +129,8 @@ type Stranded struct {
 	Date message.Date
 	// Awaited are the regions whose receipts may still come in time.
 	Awaited roster.Regions
+	// Lost is set if it needs a region that has fallen silent, so that no wait would help.
+	Lost bool
 }
 
 // Stranded yields them.
@@ -139,6 +141,7 @@ func (t *Table) Stranded(yield func(Stranded) bool) {
 			continue
 		}
 		awaited, entry := e.date.To&^e.held&^t.Silent(), h.Roster.RegionOf(e.date.Entry)
+		lost := !t.makeMost(e.held | awaited)
 		for region := range awaited.All {
 			// Copies from a live region are nearly always only slow, and more would slow them further.
 			due := e.date.At + lateness
@@ -151,7 +154,7 @@ func (t *Table) Stranded(yield func(Stranded) bool) {
 				awaited = awaited.Without(region)
 			}
 		}
-		if !t.makeMost(e.held|awaited) && t.words.Echoed(e.bid) && !yield(Stranded{e.bid.StepID(), e.date, awaited}) {
+		if !t.makeMost(e.held|awaited) && t.words.Echoed(e.bid) && !yield(Stranded{e.bid.StepID(), e.date, awaited, lost}) {
 			return
 		}
 	}

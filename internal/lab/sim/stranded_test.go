@@ -146,6 +146,32 @@ func TestHoldersFinishABidWhoseEntryRelayHasDied(t *testing.T) {
 	s.serves(s.follower(tokyo), b)
 }
 
+// After a stall of every disk, bids go only to the nearest majority of regions. One of those then dies.
+func TestARegionsLossCostsNoDateThoughDisksHaveLatelyBeenSlow(t *testing.T) {
+	t.Parallel()
+	s, key := nearSlot(t, 0, 100)
+	for _, r := range s.list(isVoter) {
+		s.slowDisk(r, 600*ms)
+	}
+	s.bidInTurn(key, 10_000, 20*ms, 400*ms)
+	s.runUntil(s.slotStart(2) - 600*ms)
+	key = s.open(2)
+	s.runFor(staleLimit)
+	s.save(key, 1, usEast)
+	struck, got := only(), &tally{}
+	for at := time.Duration(0); at < 500*ms; at += 25 * ms {
+		s.after(at, func() { s.offer(s.risingBid(key, 10_000), s.follower(usEast)) })
+	}
+	s.after(100*ms, func() {
+		struck = in(usWest)
+		s.killAll(struck)
+	})
+	s.askFor(600*ms, key, &struck, got)
+	s.runFor(1700 * ms)
+	s.demandAnswers(got)
+	assert.LessOrEqual(t, got.slow, len(got.waits)/100)
+}
+
 // Two regions sync it, so it is echoed and wins some dates. Those are refused, and later ones get the bid that is stored.
 func TestTheEchoOfABidThatCannotBeStoredFalls(t *testing.T) {
 	t.Parallel()
