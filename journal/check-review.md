@@ -1076,3 +1076,9 @@ A node had shown the block before the faults began. Their block now takes 700 ms
 - `TestAHashIsNotCalledAbandonedBeforeAnotherParentIsAnnounced` has such nodes, or its relays would learn the attributes that it keeps from them. `TestNothingIsServedOnAPayloadThatWasWithheldWhileEveryRelayWasDown` runs with both kinds.
 - In `e2e`, `TestASimulatorThatOverlooksAFlawCostsNoStake` now demands that the invalid bid is refused and a lower one signed.
 - `TestAHolderSendsAReadBackAfterBidsAndASignedBlocksPayloadBeforeThem` expects a second effect for a read-back, which is `Sending`.
+
+## Awaiting a second reader: sooner dates
+
+- `TestADateLeavesTimeForItsNewsToOutrunEveryWord` wanted a date beyond a word and a link, at one instant. It now wants exactly the first moment that is open when the news comes, at each millisecond of a beat.
+- `TestADatesSlackFollowsHowLongCopiesTake` needs five slow launches where it needed three, since the slack now covers a quarter of the copies.
+- The mutant "a standby waits for no lost region" follows a renamed call.

@@ -30,6 +30,7 @@ A word was pushed each 10 ms, but any reply took it further. A date had to allow
 These were not built.
 
 - **Notice from the upload's start.** The last row bounds its gain at about 1 more. No voter echoes a bid before some receipt, which comes after `Valid` anyway. It needs a further message to every voter, and a builder that stalled would hold all words back.
+  A bid that is staged during its simulation would gain up to 30, since its receipts come first. That needs a forecast of the verdict.
 - **A date for each region.** A moment has one winner everywhere, so near relays could show a bid early only by showing what a proposer would not get. The measure goes by the last relay in any case.
 - **Shorter gaps.** At half of the delay, where it is three quarters, `osprey` had 160 / 206 with 11% more bytes. `osprey-pool` gained 2 / 1 with 15% more launches.
 - **Yielding for less long,** 40% of a bet: 162 / 202.
@@ -69,6 +70,24 @@ The first two rows had a further change, which was dropped. Regions took a rival
 What is left is mostly the links. Without us-east the best floor is eu-west's 142.5, which is 45 more, and Tokyo's is 175. A bid then takes about 186 from its launch, and its wait for a carrier comes on top.
 So a loss of us-east cannot cost under 40 at the median.
 
+### After a stall of the disks
+
+On running relays one stall of 230 ms marked every holder as slow. Bids then went to the nearest majority of regions though one of those was dead, and no holder finished them. That run took 627 and refused 32 of 1,543 headers.
+A silent region no longer counts toward that majority, and a bid that it strands is finished whatever the disks have lately done. In the simulator's story 16 of 1,000 requests were refused, and now none.
+
+### On running relays
+
+These are `osprey-outages` on a 32-core VM, alternately, on new seeds. "Waited" is the seconds for which its cores waited for their host, and over 20 is starved.
+
+| | Before (98191e9c) | With all of this page |
+|---|---|---|
+| Time | 282 / 904; 234 / 663; 182 / 454 | 399 / 985; 179 / 310; 175 / 258 |
+| Waited | 518; 420; 59 | 816; 3; 42 |
+| Refused, of about 1,530 | 0; 32; 0 | 99; 0; 0 |
+
+One run of each broke P5's 200 ms, both starved. **The target of 240 is missed,** and these runs are too uneven to show a gain.
+On a shared machine, in two slots of `osprey`, the last relay showed a bid 5.3 after its receipt could have come, at the mean, where it had been 9.7. That run had 157 / 194, and a dated header 16 at p99.
+
 ## Refusals
 
 [R13's page](bugs/r13-tied-words.md#waiting-for-a-missed-beat) has those on a bare quorum.
@@ -82,7 +101,7 @@ Rounds that no relay answered on long links were reproduced in the simulator. Li
 | With words that move on at beats, and wait for a missed one | 35 |
 | And leads that widen late | 23 |
 | Or leads that leave time for a cut | 12 |
-| **Both,** in three later builds | 9, 10, 12 |
+| **Both,** in four later builds | 9, 10, 12, 14 |
 | The same, but dates still allow for the full lead | 16 |
 
 - **Leads widened at once** when a region was lost. Voters then spoke past bids that had been dated for the old leads. Now dates allow for the wider lead at once, and words use it a round trip later. Just after a loss a dated request waits 24 at the median, where it waited 7, and the same at p99.
