@@ -122,6 +122,9 @@ func (d *Deliverer) startRound(b *block, p *publication) {
 		d.submit(host.Direct(d.Self.ID), job)
 	}
 	own := d.submissionOf(b.Root, p.alone)
+	if own != nil { // it may have waited out a pause since before the block had its votes
+		own.job.By, own.job.Supported = max(own.job.By, job.By), own.job.Supported || job.Supported
+	}
 	// A block that stayed in one node with no peers could hold the claim unseen, while its rival took the votes and the stake.
 	needsPeers := p.alone || p.rounds > 1 || !d.node.FeedConnected() || own != nil && own.rejected
 	if needsPeers && !d.claimOf(b.turn()).published {
