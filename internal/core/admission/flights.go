@@ -46,6 +46,8 @@ type flight struct {
 	replaceable, proven bool
 	// It is passed once it or a better bid is stored.
 	refused, passed bool
+	// cutOff is set if most regions were silent meanwhile, so that its delay shows no queue.
+	cutOff bool
 }
 
 func (f *flight) shipped() bool { return f.id != auction.Hash{} }
@@ -121,7 +123,9 @@ func (fs *flights) held(write message.Write, region roster.Region) (arrived bool
 		f.receipts, f.delay = f.receipts.With(region), max(f.delay, fs.Now-f.shippedAt-fs.Peers.RoundTrip(region))
 		if fs.arrived(f) {
 			fs.timeCopies(fs.Now, f.delay, f.bytes)
-			fs.room.note(fs.Now, f.delay, f.bytes)
+			if !f.cutOff {
+				fs.room.note(fs.Now, f.delay, f.bytes)
+			}
 			arrived = true
 		}
 	}
@@ -155,7 +159,9 @@ func (fs *flights) overdue(f *flight) lateness {
 
 // forget drops the flights that no longer count.
 func (fs *flights) forget() {
+	cutOff := len(fs.list) > 0 && fs.Roster.MostRegions(fs.regions.Silent().Has)
 	fs.list = slices.DeleteFunc(fs.list, func(f *flight) bool {
+		f.cutOff = f.cutOff || cutOff
 		timing := f.shipped() && !fs.arrived(f) && fs.Now < f.shippedAt+longestFlight
 		return fs.Now >= max(f.lostAt, f.launchedAt+longestGap) && !timing
 	})

@@ -154,3 +154,12 @@ func TestASizeStaysTriedThoughLaunchesShrink(t *testing.T) {
 	g.timeCopies(start+delayMemory, 5*ms, largeBid/8)
 	assert.Positive(t, g.untried(start+delayMemory, largeBid))
 }
+
+func TestARegionThatWasCutOffIsNotCrowded(t *testing.T) {
+	r := newRelay()
+	r.silent = 0b110
+	for wei := range uint64(24) {
+		r.carry(1+wei, 1_000_000, 500*ms)
+	}
+	assert.False(t, r.scheduler.pace().Crowded)
+}

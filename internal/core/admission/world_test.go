@@ -34,6 +34,7 @@ type relay struct {
 	bar               auction.Rank
 	staleBy, byteTime time.Duration
 	rivalDiesAt       time.Duration
+	silent            roster.Regions
 	offered           []Offer
 	refusals          map[host.RequestID]auction.Code
 	jobs              []Validate
@@ -74,7 +75,7 @@ func (*relay) WhyStale() *auction.Refusal                { return auction.NoMajo
 func (r *relay) Bar(auction.Key) *auction.Rank           { return &r.bar }
 func (*relay) Underway(auction.Key, *auction.Rank) bool  { return false }
 func (*relay) Lead() time.Duration                       { return 0 }
-func (*relay) Silent() roster.Regions                    { return 0 }
+func (r *relay) Silent() roster.Regions                  { return r.silent }
 func (r *relay) AliveUntil(roster.Region) time.Duration  { return cmp.Or(r.rivalDiesAt, host.Forever) }
 func (*relay) Choose(auction.Slot) placement.Placement   { return placement.At(0) }
 func (*relay) Striped(holders placement.Placement) bool  { return holders != nil }

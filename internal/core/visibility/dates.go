@@ -49,7 +49,7 @@ func (t *Table) planned() *plan {
 	}
 	next := t.makePlan()
 	if t.plan.live != 0 && next.live != t.plan.live {
-		t.former, t.former.until = t.plan, h.Now+2*h.Peers.Farthest()
+		t.former, t.former.until = t.plan, h.Now+h.Peers.Farthest()
 	}
 	// Regions notice a change at different times, and news is on its way that was dated before it.
 	if t.plan = next; h.Now < t.former.until {

@@ -91,7 +91,7 @@ func TestLeadsWidenOnlyOnceDatesHaveAllowedForThat(t *testing.T) {
 		run(Beat, true)
 	}
 	assert.GreaterOrEqual(t, table.LongestNotice(), 2*far+wordPad)
-	assert.Equal(t, near+wordPad, run(far, true))
+	assert.Equal(t, near+wordPad, run(far/2, true))
 	assert.Equal(t, far+wordPad, run(2*far, true))
 }
 
