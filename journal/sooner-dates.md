@@ -47,7 +47,7 @@ Us-east's floor is then 122.5 where it was 97.5, and the other regions still yie
 | And with the sooner dates | 137 / 171; 135 / 172; 138 / 175 |
 
 A limit of 25 gave the same as none. On simulated small machines `osprey` had 448 / 1,163 and 488 / 764 with the old limit, and 486 / 909 and 575 / 958 with the new.
-On running relays it trips by chance. A run in which it did not had 150 / 186. In a run of `osprey-outages` it did, and us-west's death then found no spare and took 414.
+On running relays it trips by chance. A run in which it did not had 150 / 186. The same seed later had 139 / 177, with all of this page and a cheaper upload. In a run of `osprey-outages` it did, and us-west's death then found no spare and took 414.
 
 The rest of that tail is Tokyo's quiet bids, at 178 to 192. Their links take 150, and one launch's own path the rest.
 
@@ -75,11 +75,16 @@ So a loss of us-east cannot cost under 40 at the median.
 On running relays one stall of 230 ms marked every holder as slow. Bids then went to the nearest majority of regions though one of those was dead, and no holder finished them. That run took 627 and refused 32 of 1,543 headers.
 A silent region no longer counts toward that majority, and a bid that it strands is finished whatever the disks have lately done. In the simulator's story 16 of 1,000 requests were refused, and now none.
 
+### After a cut
+
+A region that had been cut off timed its launches once the cut healed, and took their 2 s for a queue. So it had no spare in the next slot, when us-west died, and bids took up to 428. That is the order of `osprey-outages`.
+A launch no longer counts if most regions fell silent meanwhile. In the run that showed it, 162 / 349, the other three slots' worst bids took 271, 216 and 238.
+
 ### On running relays
 
 These are `osprey-outages` on a 32-core VM, alternately, on new seeds. "Waited" is the seconds for which its cores waited for their host, and over 20 is starved.
 
-| | Before (98191e9c) | With all of this page |
+| | Before (98191e9c) | With all but the last section |
 |---|---|---|
 | Time | 282 / 904; 234 / 663; 182 / 454 | 399 / 985; 179 / 310; 175 / 258 |
 | Waited | 518; 420; 59 | 816; 3; 42 |
@@ -104,7 +109,7 @@ Rounds that no relay answered on long links were reproduced in the simulator. Li
 | **Both,** in four later builds | 9, 10, 12, 14 |
 | The same, but dates still allow for the full lead | 16 |
 
-- **Leads widened at once** when a region was lost. Voters then spoke past bids that had been dated for the old leads. Now dates allow for the wider lead at once, and words use it a round trip later. Just after a loss a dated request waits 24 at the median, where it waited 7, and the same at p99.
+- **Leads widened at once** when a region was lost. Voters then spoke past bids that had been dated for the old leads. Now dates allow for the wider lead at once, and words use it a link's time later. The table has twice that, with which a request just after a loss waited 24 at the median where it had waited 7, and flapping regions made 32 answers slow. In the last build no delay, one link and two left 15, 13 and 13 rounds, so this gains little. That is level with v0.6.1, and not below it.
 - **A cut is stamped at most 211 ahead,** and over such links its way and a lead are longer. So voters heard of cuts too late. While any bid is replaceable, leads now leave time for that. Kestrel's links are too short for it to matter.
 
 ## Top bids that are shown early
@@ -112,3 +117,8 @@ Rounds that no relay answered on long links were reproduced in the simulator. Li
 `TestNoTopBidIsShownBeforeADatedRequestWouldGetIt` delays news by up to 150. It passed on its own seeds, but failed on three of six other sets before any change here, with 26 early showings.
 Nearly all were of bids that a relay had only long after their dates. Such a bid is now shown once a quorum is known to echo it.
 That left 23 in twelve sets, mostly of bids that were on time at a relay which lacked the words. Only proof could cure those, and outside the burst it would cost each bid a round trip.
+
+## A late delivery that other dice found
+
+In seed 163 a block's publisher died, and the asking relay's node refused the block while importing it. Its next try waited out a pause, and kept a deadline that the block's votes had lifted meanwhile. So it was dropped, and the payload came 56 ms late.
+Each round now brings that deadline up to date.
