@@ -79,3 +79,19 @@ func TestAProposerDoesNotWaitBehindASpareBlock(t *testing.T) {
 	b.payloadComes()
 	require.Equal(t, []host.Answer{{Request: 1, Bid: bidOf(1)}}, emitted[host.Answer](b))
 }
+
+func TestATryThatWaitsOutAPauseGetsTheDeadlineThatVotesHaveLifted(t *testing.T) {
+	b, signed := newBench().asVoter(), SignedBlock{Key: key, Root: auction.Hash{9}}
+	held := &block{SignedBlock: signed}
+	held.fetch.bid = bidOf(1)
+	b.runFor(b.unsupportedBy(key.Slot) - b.Now - 100*ms)
+	b.step(func() { b.startRound(held, &held.publication) })
+	b.step(func() { b.Published(emitted[Publish](b)[0], auction.Rejected, "") })
+	held.publication.awaited = nil
+	b.step(func() { b.startRound(held, &held.publication) })
+	b.runFor(200 * ms)
+	b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: signed.Root, Supported: true}) })
+	b.step(func() { b.startRound(held, &held.publication) })
+	b.runFor(submitPause)
+	require.Len(t, emitted[Publish](b), 2)
+}

@@ -84,6 +84,8 @@ var gossipMutants = []mutant{
 	{"the runner-up never stands in for a winner that is not stored", Agreed, "headers/proof.go", "return nil, unstored", "return v.lanes.Winner(v.key, v.register, date, v.now), nil"},
 	{"a voter that starts is silent for longer than any lead", Agreed, "visibility/echo.go", "h.Now-t.startedAt < hush*time.Millisecond || ", ""},
 	{"a bid is echoed only once it has left its region", Available, "visibility/expected.go", "(e.held.Has(h.Self.Region) || e.held.Without(entry) != 0) && ", ""},
+	{"a word waits for a region that has missed a beat", Available, "visibility/doubt.go", "-late, -overdue", "-0*late, -overdue"},
+	{"a slow disk does not excuse finishing what a loss has stranded", Available, "replication/finish.go", " && !stranded.Lost", ""},
 	{"a pledge is echoed only once it is stored", Available, "visibility/expected.go", "if e.bid.Pledged {", "if false {"},
 	{"the echo of a bid that is never stored falls", Available, "visibility/expected.go", "return t.now() < e.date.At+lapse", "return true"},
 	{"no top bid is shown before it wins", Agreed, "headers/headers.go", " || s.mayWinOnlyLater(a, winner, last)", ""},

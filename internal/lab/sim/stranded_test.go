@@ -149,6 +149,12 @@ func TestHoldersFinishABidWhoseEntryRelayHasDied(t *testing.T) {
 // After a stall of every disk, bids go only to the nearest majority of regions. One of those then dies.
 func TestARegionsLossCostsNoDateThoughDisksHaveLatelyBeenSlow(t *testing.T) {
 	t.Parallel()
+	t.Run("bids go on", func(t *testing.T) { loseARegionAfterAStall(t, 500*ms, 100*ms, false) })
+	t.Run("the entry relay dies too", func(t *testing.T) { loseARegionAfterAStall(t, ms, 30*ms, true) })
+}
+
+func loseARegionAfterAStall(t *testing.T, bidding, lossAt time.Duration, entryDies bool) {
+	t.Helper()
 	s, key := nearSlot(t, 0, 100)
 	for _, r := range s.list(isVoter) {
 		s.slowDisk(r, 600*ms)
@@ -159,11 +165,11 @@ func TestARegionsLossCostsNoDateThoughDisksHaveLatelyBeenSlow(t *testing.T) {
 	s.runFor(staleLimit)
 	s.save(key, 1, usEast)
 	struck, got := only(), &tally{}
-	for at := time.Duration(0); at < 500*ms; at += 25 * ms {
+	for at := time.Duration(0); at < bidding; at += 25 * ms {
 		s.after(at, func() { s.offer(s.risingBid(key, 10_000), s.follower(usEast)) })
 	}
-	s.after(100*ms, func() {
-		struck = in(usWest)
+	s.after(lossAt, func() {
+		struck = func(r *relay) bool { return r.Region == usWest || entryDies && r == s.follower(usEast) }
 		s.killAll(struck)
 	})
 	s.askFor(600*ms, key, &struck, got)
