@@ -59,6 +59,7 @@ The rest of that tail is Tokyo's quiet bids, at 178 to 192. Their links take 150
 | Launches counted as overdue by the round trip to a majority that included the dead region, so gaps widened | **Silent regions are left out of that** | 285, 270; the same |
 | The new spare was sent a whole payload. That was twice any recent launch, so it had the region to itself for 130 | **A size stays tried** while launches of half of it follow | 294, 258; seeds 1 and 2 |
 | Receipts of a lost region's last bids were awaited by their dates, which jitter puts late | **They are awaited by its last message** | Not timed |
+| One of those that was overdue still left the farther ones awaited, so answers took up to 290 while regions flapped | **None is awaited once one is overdue** | Not timed |
 
 The first two rows had a further change, which was dropped. Regions took a rival's new floor at once, where they average eight. Without it the three seeds had 248, 249 and 247. Before any change seed 1 had 298.
 

@@ -151,7 +151,9 @@ func (t *Table) Stranded(yield func(Stranded) bool) {
 				due = min(e.copiedAt, left) + message.MilliOf(h.Peers.OneWay(entry, region)+h.Peers.OneWay(region, h.Self.Region)) + overdue
 			}
 			if t.now() > due {
-				awaited = awaited.Without(region)
+				if awaited = awaited.Without(region); t.Silent().Has(entry) {
+					awaited = 0 // the copies that had further to go were lost with this one
+				}
 			}
 		}
 		if !t.makeMost(e.held|awaited) && t.words.Echoed(e.bid) && !yield(Stranded{e.bid.StepID(), e.date, awaited, lost}) {
