@@ -85,7 +85,7 @@ A launch no longer counts if most regions fell silent meanwhile. In the run that
 
 These are `osprey-outages` on a 32-core VM, alternately, on new seeds. "Waited" is the seconds for which its cores waited for their host, and over 20 is starved.
 
-| | Before (98191e9c) | With all but the last section |
+| | Before (98191e9c) | At 25e94c4b, with late leads, and cuts still taken for queues |
 |---|---|---|
 | Time | 282 / 904; 234 / 663; 182 / 454 | 399 / 985; 179 / 310; 175 / 258 |
 | Waited | 518; 420; 59 | 816; 3; 42 |
@@ -106,11 +106,12 @@ Rounds that no relay answered on long links were reproduced in the simulator. Li
 | Before | 21 |
 | With words that move on at beats, and wait for a missed one | 35 |
 | And leads that widen late | 23 |
-| Or leads that leave time for a cut | 12 |
-| **Both,** in four later builds | 9, 10, 12, 14 |
+| **Or leads that leave time for a cut** | 12, and 15 in the last build |
+| Both, in four later builds | 9, 10, 12, 14 |
 | The same, but dates still allow for the full lead | 16 |
 
-- **Leads widened at once** when a region was lost. Voters then spoke past bids that had been dated for the old leads. Now dates allow for the wider lead at once, and words use it a link's time later. The table has twice that, with which a request just after a loss waited 24 at the median where it had waited 7, and flapping regions made 32 answers slow. In the last build no delay, one link and two left 15, 13 and 13 rounds, so this gains little. That is level with v0.6.1, and not below it.
+- **Leads widen at once** when a region is lost, so voters speak past bids that were dated for the old leads. [Widening them later](../experiments/late-leads) was not kept. In the last build no delay, one link's and two left 15, 13 and 13 rounds.
+  With two, a request just after a loss waited 24 at the median where it had waited 7. With either, one case of `TestHealthyRegionsGoOnSelling` failed. That test also fails on half of other seeds before any change here, so its passing says little.
 - **A cut is stamped at most 211 ahead,** and over such links its way and a lead are longer. So voters heard of cuts too late. While any bid is replaceable, leads now leave time for that. Kestrel's links are too short for it to matter.
 
 ## Top bids that are shown early

@@ -43,20 +43,8 @@ type plan struct {
 }
 
 func (t *Table) planned() *plan {
-	h := t.host
-	if t.plan.live != 0 && h.Now < t.plan.until {
-		return &t.plan
-	}
-	next := t.makePlan()
-	if t.plan.live != 0 && next.live != t.plan.live {
-		t.former, t.former.until = t.plan, h.Now+h.Peers.Farthest()
-	}
-	// Regions notice a change at different times, and news is on its way that was dated before it.
-	if t.plan = next; h.Now < t.former.until {
-		t.plan.lead = min(next.lead, t.former.lead)
-		for region := range next.live.All {
-			t.plan.leads[region] = max(next.leads[region], t.former.leads[region])
-		}
+	if h := t.host; t.plan.live == 0 || h.Now >= t.plan.until {
+		t.plan = t.makePlan()
 	}
 	return &t.plan
 }

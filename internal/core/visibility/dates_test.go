@@ -13,8 +13,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
-	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
-	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
 // hears takes a push from each of some voters.
@@ -62,37 +60,6 @@ func TestWordsLeadByLessOverLongLinksWhileBidsMayBeCut(t *testing.T) {
 	assert.True(t, a.Lanes().Any())
 	stamp := r.at(start + 100).CutStamp()
 	assert.GreaterOrEqual(t, stamp, r.at(start+100+130).speaks().Time())
-}
-
-func TestLeadsWidenOnlyOnceDatesHaveAllowedForThat(t *testing.T) {
-	h := host.New(rostertest.Voters(1, 1, 1), 0, 12*time.Second, 1, 0)
-	table := New(h, window.New(h, func() {}))
-	// Region 2 is far away, and counts on this one only once region 1 is lost.
-	const near, far = 20 * time.Millisecond, 80 * time.Millisecond
-	run := func(span time.Duration, lost bool) (lead time.Duration) {
-		for until := h.Now + span; h.Now < until; lead = table.planned().lead {
-			h.Woke()
-			h.Begin(h.Now+Beat, h.Now+Beat, h.Now+Beat)
-			for voter, oneWay := range []time.Duration{1: near, 2: far} {
-				if voter == 0 || voter == 1 && lost {
-					continue
-				}
-				state := &message.State{Asked: h.Stamp(), Abilities: message.Answers, Presence: make([]message.Presence, 3), Paths: []message.Path{{RoundTrip: 2 * oneWay}, {RoundTrip: 2 * near}, {RoundTrip: 2 * near}}}
-				state.Asked.At -= 2 * oneWay
-				state.Presence[3-voter].Age, state.Presence[voter].Voters[0] = time.Hour, message.Answers
-				h.Peers.Heard(roster.RelayID(voter), state, h.Now)
-			}
-			h.Peers.Refresh(message.Answers, h.Now)
-		}
-		return lead
-	}
-	assert.Equal(t, near+wordPad, run(2*time.Second, false))
-	for table.planned().live.Has(1) {
-		run(Beat, true)
-	}
-	assert.GreaterOrEqual(t, table.LongestNotice(), 2*far+wordPad)
-	assert.Equal(t, near+wordPad, run(far/2, true))
-	assert.Equal(t, far+wordPad, run(2*far, true))
 }
 
 func TestALateBidMayHaveBeenPassedUntilAQuorumIsKnownToEchoIt(t *testing.T) {

@@ -45,8 +45,7 @@ type Table struct {
 	expected []expected
 	// unreliable are the regions whose last bid was not stored in time.
 	unreliable roster.Regions
-	// former is the plan from before the last change of regions.
-	plan, former plan
+	plan       plan
 
 	words *agreement.Words
 	// spoken is the first moment that this voter has not given its word on.
