@@ -86,3 +86,17 @@ delivered blocks is kept for ever.
 - The read-back, 4,620 payloads in 16 s, sets the peak of memory: in the first run it was 275 MB until then. The payload cache may hold 128 MiB, and the collector's limit
   is 400 MiB. That peak was not profiled.
 - Relays logged `a clock is out` once in the first run and four times in the second, although all share one clock. The cause was not looked for.
+
+## 1,350 short slots
+
+`tollgate devnet --scenario soak`, at 2e1bacef on seed 330268131, on one core of a machine whose load average reached 140. **It missed both aims.**
+
+1,331 of the 1,338 slots with a timely bid were sold, which is 99.48%. Ten more had no bid in time after a reorg. There were 16 violations, of the rules on service in P1, P4 and P5.
+The unsold slots were 359 to 385, and 875 and 876. Other tests shared the core at about those times. That is the likely cause, and is not proved.
+
+| Slot | 83 | 263 | 504 | 805 | 1,045 | 1,225 | 1,346 |
+|---|---|---|---|---|---|---|---|
+| One relay's live heap, MB | 42 | 50 | 52 | 56 | 59 | 63 | 60 |
+| Resident, MB | 116 | 138 | 146 | 163 | 173 | 172 | 172 |
+
+Goroutines and open files were flat. From slot 444 on, the heap's growth was mostly in payloads' buffers and the book of verdicts. Both have bounds, which this light traffic had probably not reached. It should be run again on a quiet core, for longer.

@@ -16,3 +16,5 @@ So neither the size, the reorg nor the tree of followers gives it. A stall of th
 **Test.** `TestNoneOfACrowdOfFollowersRefusesThoughItsMachineStalls` is expected to fail. It also demands that no relay is held up by another's stall.
 
 **Failed attempt.** Words were kept for 600 ms, so that a relay which woke still knew its requests' winners. The test's 179 refusals became 175. By then a better bid has fallen due, so P2 forbids that date's winner, and P5 forbids any other.
+
+**A stall did delay others,** by about 120 ms, which that limit hid. Followers now have [two sources](../two-sources.md). The refusals of the stalled relay itself remain.

@@ -17,6 +17,13 @@ const (
 	settledInquiryOdds = 8
 )
 
+// askers is how many of a region's followers ask each region's in a round. Each question to a stranger takes a handshake.
+const askers = 12
+
+func (l *Epochs) mayAskAmong(followers int, t *epoch) bool {
+	return followers <= askers || l.votesIn(t) || l.random.IntN(followers) < askers
+}
+
 // inquire asks peers for rosters that have taken over without this relay's knowing.
 func (l *Epochs) inquire(ready bool) {
 	latest, last := l.latest(), l.list[len(l.list)-1]
@@ -34,7 +41,7 @@ func (l *Epochs) inquire(ready bool) {
 	if !l.founded && !ready {
 		// The file's voters may all have lost their seats to its followers, and their disks too.
 		for region := range last.Members.Regions() {
-			if followers := last.Members.Followers(region); len(followers) > 0 {
+			if followers := last.Members.Followers(region); len(followers) > 0 && l.mayAskAmong(len(followers), last) {
 				peers = append(peers, followers[l.random.IntN(len(followers))])
 			}
 		}

@@ -123,3 +123,21 @@ func requireNoViolation(s story) {
 		s.t.Fatalf("VIOLATION of %s: %v", v.Property, v)
 	}
 }
+
+// Each question to a stranger costs both ends a handshake.
+func TestACrowdThatAwaitsItsVotersSeldomAsksItsOwnMembers(t *testing.T) {
+	t.Parallel()
+	const followers = 96
+	var trace strings.Builder
+	w := newWorld(crowdShape(followers), newDice(1), Trace{Writer: &trace})
+	w.startAll()
+	w.runFor(30 * ms)
+	w.killAll(isVoter)
+	trace.Reset()
+	w.runFor(3 * time.Second)
+	rounds := len(regexp.MustCompile(` a\d+ -> .*WhichRoster`).FindAllString(trace.String(), -1))
+	toCrowd := len(regexp.MustCompile(` a\d+ -> \[(.* )?a\d+.*WhichRoster`).FindAllString(trace.String(), -1))
+	t.Log(rounds, toCrowd)
+	require.Positive(t, toCrowd, "the voters may all have lost their seats")
+	require.Less(t, toCrowd, rounds/4)
+}
