@@ -91,7 +91,8 @@ These are `osprey-outages` on a 32-core VM, alternately, on new seeds. "Waited" 
 | Waited | 518; 420; 59 | 816; 3; 42 |
 | Refused, of about 1,530 | 0; 32; 0 | 99; 0; 0 |
 
-One run of each broke P5's 200 ms, both starved. **The target of 240 is missed,** and these runs are too uneven to show a gain.
+One run of each broke P5's 200 ms, both starved. All missed the target of 240, and they are too uneven to show a gain.
+The last build ran once, on a shared machine, on the seed that had given 162 / 349. It had **161 / 240**, refused none of 1,537 headers, and took at most 68 over one in the burst. Its four slots' worst bids took 256, 215, 281 and 219.
 On a shared machine, in two slots of `osprey`, the last relay showed a bid 5.3 after its receipt could have come, at the mean, where it had been 9.7. That run had 157 / 194, and a dated header 16 at p99.
 
 ## Refusals
@@ -106,7 +107,7 @@ Rounds that no relay answered on long links were reproduced in the simulator. Li
 | Before | 21 |
 | With words that move on at beats, and wait for a missed one | 35 |
 | And leads that widen late | 23 |
-| **Or leads that leave time for a cut** | 12, and 15 in the last build |
+| **Or leads that leave time for a cut** | 12, and 15 and 13 in later builds |
 | Both, in four later builds | 9, 10, 12, 14 |
 | The same, but dates still allow for the full lead | 16 |
 
