@@ -86,7 +86,7 @@ The first rows were run with the lower steps, and with further copies always on.
 
 **Further copies are what hides a straggler,** and a straggler is what stops them: a region counts as crowded by its slowest receipt. In the simulator that cost 5 / 11 for most relays.
 Replayed on six runs of forty machines, the rule stopped them for 57 to 87% of launches with a limit of 12 ms, and for 0 to 69% with 25. Going by the quickest other region gave 0 to 35% and 0 to 19%.
-That was not kept, since on 20 small machines it slowed `kestrel`'s p99 on five seeds of six, from 256 to 291 on average.
+The limit is [now 25](sooner-dates.md). Going by the quickest was not kept, since on 20 small machines it slowed `kestrel`'s p99 on five seeds of six, from 256 to 291 on average.
 
 Quicker hedges and a receipt that any holder can assemble were not built. A hedge goes to a voter that has none of the slot's pieces, so it is slower than a fifth holder, which gained nothing. The coordinator is now the quickest holder.
 A forwarder in the entry region is still on every region's path. Sending its chunk again by another was not built either: on forty machines, every far holder was late for 2 of 808 launches, where it had been 34 of 1,556.

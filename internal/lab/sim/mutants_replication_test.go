@@ -1,6 +1,9 @@
 package sim
 
 var replicationMutants = []mutant{
+	{"holders are the quickest voters", Progress, "peers/lag.go", "v.usualGrade(voters) < message.Strained", "false"},
+	{"a region whose disks fail is replaced", Progress, "replication/entry.go", "\t\tr.replaceFailed(x)\n", ""},
+	{"quick syncs end a disk's strain", Progress, "peers/strain.go", "v.strain.diskUntil = 0", ""},
 	{
 		"a quorum has most voters of each region", Fresh, "roster/roster.go",
 		"return r.Count(region, in) > len(r.voters[region])/2", "return r.Count(region, in) > 0",

@@ -35,6 +35,10 @@ var stories = map[string]string{
 	"a read-back allows for the others on its link":    "TestManyReadersOfLargeBidsAllSucceed",
 	"voters seek their leader's opinions":              "TestStakeIsSoldThoughEveryRelayHasForgottenItsOpinions",
 
+	"holders are the quickest voters":       "TestAVoterThatOftenStallsHoldsNoBid",
+	"a region whose disks fail is replaced": "TestALargeBidGoesElsewhereAtOnceWhenTwoRegionsDisksFail",
+	"quick syncs end a disk's strain":       "TestBidsGoToASpareAgainSoonAfterEveryDiskHasStalled",
+
 	"a follower has two paths":             "TestNoOneRelaysStallDelaysAFollower",
 	"a follower seeks proof by both paths": "TestNoOneRelaysStallDelaysAFollower",
 	"followers hear of a claim at once":    "TestACrowdLeavesABlockOnTheChainToItsVoters",
