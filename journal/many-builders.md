@@ -79,5 +79,4 @@ The simulator shows no such loss: 244 and 251 before these changes, in six slots
 A pull has about 13 bytes for each relay that has issued cuts on a parent. If builders replaced bids at each of 1,000 relays, pulls would go as bulk.
 A reply to a relay that is far behind still has whole headers, which is what is left of [Y3](bugs/y3-large-gossip.md).
 
-Of 400 fresh seeds with replaceable bids, 500000000196 broke `P7-stands` at 98191e9c, as it does at 2e1bacef, before these changes. Its lane was right, and every relay had passed the bid over. The relay had recorded the last slot's block 1.4 ms before it was asked.
-Bids are judged again only every 10 ms, so one that has just been cleared may still be passed over. That is the likely cause, and is not mended.
+Of 400 fresh seeds with replaceable bids, 500000000196 broke `P7-stands` at 98191e9c, as it does at 2e1bacef, before these changes. [A cleared builder's bid stayed passed over](bugs/p7-cleared-late.md).

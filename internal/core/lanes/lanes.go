@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/notices"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
@@ -86,6 +87,7 @@ type Keeper struct {
 	// issued counts this relay's batches on each parent.
 	issued                  map[auction.Key]uint64
 	nextReview, nextOverdue time.Duration
+	heeded                  notices.Place
 	// seenAt has when each step was first found at the top of its lane.
 	seenAt map[*auction.Bid]time.Duration
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
 // A lowered bid should go just as a newer one takes its place. No sooner, or the auction may have none. Its builder's relay learns
@@ -99,10 +100,25 @@ func (k *Keeper) Mark(step register.Step) register.Step {
 }
 
 // passOver marks the bids that may not be sold for now. Voters echo the next best, so relays still agree on each date.
+// Once it is too late to sell, only a mark that is left could make an answer wrong.
 func (k *Keeper) passOver() {
 	for _, parent := range k.window.Parents() {
-		if !k.TooLate(parent.Key.Slot) {
+		if !k.TooLate(parent.Key.Slot) || passesAnyOver(parent) {
 			parent.Change(func(ls register.Lanes) register.Lanes { return ls.PassOver(k.node.PassesOver) })
+		}
+	}
+}
+
+func passesAnyOver(p *window.Parent) bool {
+	return p.Lanes.PassesAnyOver() || p.Unpledged.PassesAnyOver()
+}
+
+// HeedNotices ends each step. A new notice may clear a builder, whose bids must not wait for the next beat.
+// The relay has taken it into its grounds only by the next step.
+func (k *Keeper) HeedNotices() {
+	if end := k.Notices.End(); end != k.heeded {
+		if k.heeded = end; slices.ContainsFunc(k.window.Parents(), passesAnyOver) {
+			k.nextReview = k.After(0)
 		}
 	}
 }

@@ -216,4 +216,8 @@ func (n *Node) handlePayload(from host.Route, m message.Message, bid *auction.Bi
 
 func (n *Node) begin(now Time) { n.Begin(now.Mono, now.Wall, n.clock.Now(now.Mono, now.Wall)) }
 
-func (n *Node) finish() []host.Effect { return n.lanes.Withhold(n.Finish(n.handle)) }
+func (n *Node) finish() []host.Effect {
+	effects := n.lanes.Withhold(n.Finish(n.handle))
+	n.lanes.HeedNotices()
+	return effects
+}

@@ -109,6 +109,9 @@ func (b *Board) Post(n Notice) (news bool) {
 	return true
 }
 
+// End moves with each new notice.
+func (b *Board) End() Place { return b.end }
+
 // For returns a slot's notices, which must not be changed.
 func (b *Board) For(slot auction.Slot) []Notice { return b.bySlot[slot] }
 

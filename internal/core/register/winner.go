@@ -45,6 +45,13 @@ func (ls Lanes) PassOver(picks func(*auction.Bid) bool) Lanes {
 	return ls
 }
 
+// PassesAnyOver reports whether some bid is passed over.
+func (ls Lanes) PassesAnyOver() bool {
+	return slices.ContainsFunc(ls.live, func(lane *Register) bool {
+		return slices.ContainsFunc(lane.steps, func(step Step) bool { return step.PassedOver })
+	})
+}
+
 func (ls Lanes) withCopyOf(at int) Lanes {
 	ls.live = slices.Clone(ls.live)
 	ls.live[at] = new(ls.live[at].Clone())

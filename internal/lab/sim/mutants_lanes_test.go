@@ -27,6 +27,8 @@ var lanesMutants = []mutant{
 	{"a ceiling has every stair", Replaced, "auction/bid.go", "last.Spares, stairs", "last.Spares, stairs[len(stairs)-1:]"},
 	{"a bid is replaced only by a later step", TrueFate, "register/past.go", "compareTo(r.steps[i], bid) > 0", "compareTo(r.steps[i], bid) >= 0"},
 	{"a firm bid is never called replaced", TrueFate, "window/lanes.go", " && bid.Sequence != 0 {", " {"},
+	{"a bid is cleared though it is too late to sell", Stands, "lanes/yield.go", " || passesAnyOver(parent)", ""},
+	{"a bid is cleared without waiting for the beat", Stands, "node/node.go", "n.lanes.HeedNotices()", ""},
 	{"a bid in doubt gives way", Stands, "lanes/cuts.go", "k.passOver()", ""},
 	{"a suspect that is cleared stands again", Stands, "delivery/suspect.go", "c.cleared || c.isImported(s.Root), s}", "false, s}"},
 	{"a suspect's rivals are not passed over", Stands, "delivery/suspect.go", "s.Builder == builder && ", ""},

@@ -75,6 +75,8 @@ var stories = map[string]string{
 
 	"a refusal with no room for a ceiling is not final":    "TestARefusedLoweringEndsABidOnAParentThatOnlyItsOwnRelayKnows",
 	"a reply has the steps beneath a pledge":               "TestAStreamDropsAReplacedBidThoughAPledgeHidesItsReplacement",
+	"a bid is cleared though it is too late to sell":       "TestABidThatIsClearedAfterAttestationsAreDueStandsAgain",
+	"a bid is cleared without waiting for the beat":        "TestASuspectsBidWinsAgainAsSoonAsItsRelayHearsThatItIsCleared",
 	"a bid in doubt gives way":                             "TestABidInDoubtIsPassedOverAndThenStandsAgain",
 	"a suspect that is cleared stands again":               "TestOnlyASuspectIsPassedOverAndOnlyUntilItIsCleared",
 	"a suspect's rivals are not passed over":               "TestOnlyASuspectIsPassedOverAndOnlyUntilItIsCleared",

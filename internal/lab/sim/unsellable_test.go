@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -214,6 +215,50 @@ func TestOnlyASuspectIsPassedOverAndOnlyUntilItIsCleared(t *testing.T) {
 		served = append(served, s.ledger.find(s.header(entry, key).Bid))
 		if len(s.violations) == 0 {
 			require.Equal(t, []*bid{next, best}, served)
+		}
+	})
+}
+
+// No proposer is served by then, but builders still ask which bid was on top.
+func TestABidThatIsClearedAfterAttestationsAreDueStandsAgain(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		key, suspect := s.open(1), doubts["its builder is suspect"]
+		next, b := s.store(key, 50, 1, s.follower(euWest)), s.store(key, 100, 2, s.follower(usEast))
+		for _, r := range s.relays {
+			suspect(r, b, true)
+		}
+		s.requireWinner(next)
+		s.runFor(s.votesDueAt(key.Slot) + 100*ms - s.now)
+		for _, r := range s.relays {
+			suspect(r, b, false)
+		}
+		s.runFor(staleLimit)
+		for _, r := range s.relays {
+			s.serves(r, b)
+		}
+	})
+}
+
+func TestASuspectsBidWinsAgainAsSoonAsItsRelayHearsThatItIsCleared(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		signed := s.blockToSend()
+		importedAt := host.Forever
+		signed.importedBy = func(*relay) bool { return s.now >= importedAt }
+		key, entry := s.open(2), s.follower(usEast)
+		s.store(key, 50, signed.bid.builder+1, entry)
+		best := s.store(key, 100, signed.bid.builder, entry)
+		s.deliver(signed, entry, true)
+		s.runFor(2 * time.Second)
+		waiting := slices.Clone(s.relays)
+		isCleared := func(r *relay) bool { return r.process.grounds(best.Bid).WhyNotSell(&best.Bid) == nil }
+		require.False(t, slices.ContainsFunc(waiting, isCleared))
+		for importedAt = s.now; len(waiting) > 0; s.runFor(ms) {
+			require.Less(t, s.now, importedAt+2*time.Second)
+			if at := slices.IndexFunc(waiting, isCleared); at >= 0 {
+				s.runFor(ms)
+				s.serves(waiting[at], best)
+				waiting = slices.Delete(waiting, at, at+1)
+			}
 		}
 	})
 }
