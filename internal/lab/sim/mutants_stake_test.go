@@ -5,7 +5,7 @@ var stakeMutants = []mutant{
 	{"a refusal is no second opinion", Seconded, "opinions/opinions.go", "; verdict == Passed {", "; verdict != NoOpinion {"},
 	{"a snapshot signs for no stake on one opinion", Seconded, "headers/snapshot.go", " && s.backing.Backs(bid)", ""},
 	{"a proposer waits for the second opinion", Seconded, "headers/proof.go", "case !s.Opinions.MayServe(bid):", "case false:"},
-	{"the second opinion starts with the first", Available, "opinions/opinions.go", "p.Broadcast(nearest, ", "p.Broadcast(nil, "},
+	{"the second opinion starts with the first", Available, "opinions/opinions.go", "p.Broadcast(nearest, ", "p.Broadcast(nearest[:0], "},
 	{"voters seek their leader's opinions", Available, "opinions/opinions.go", "p.Self.Voter && !p.MayServe(bid) {", "false {"},
 	{"a bid from the stake has a limit", Covered, "stake/stake.go", "min(maxBid, a.Free())", "a.Free()"},
 	{"the newest block's bid is owed", Covered, "stake/stake.go", "a.Awaited, a.Owed = &b, b.Value", "a.Awaited = &b"},
