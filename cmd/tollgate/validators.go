@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/csv"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/chain/xmss"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
@@ -17,7 +20,22 @@ var (
 	depositData = regexp.MustCompile(`^\s*\[\s*\{`)
 	// keyHeading matches the names that explorers and staking tools give to the column.
 	keyHeading = regexp.MustCompile(`(?i)^\s*(validator[ _-]?)?(pub(lic)?[ _-]?)?keys?\s*$`)
+	anyKey     = regexp.MustCompile(`[[:xdigit:]]{80}`)
 )
+
+// titleLines is how many may stand above a heading.
+const titleLines = 10
+
+// validatorKey is a BLS key, or from Izar on a post-quantum one, which relays pad to the same size.
+type validatorKey config.PublicKey
+
+func (k *validatorKey) UnmarshalText(text []byte) error {
+	if short, err := hex.DecodeString(strings.TrimPrefix(string(text), "0x")); err == nil && len(short) == len(xmss.PublicKey{}) {
+		*k = validatorKey(eth.PQKey(xmss.PublicKey(short)))
+		return nil
+	}
+	return (*config.PublicKey)(k).UnmarshalText(text)
+}
 
 func readValidators(path string) ([]config.PublicKey, error) {
 	text, err := readText(path)
@@ -28,27 +46,31 @@ func readValidators(path string) ([]config.PublicKey, error) {
 }
 
 func parseValidators(name, text string) (keys []config.PublicKey, err error) {
+	var read []validatorKey
 	if depositData.MatchString(text) {
-		keys, err = parseDeposits(text)
+		read, err = parseDeposits(text)
 	} else if table, column := keyColumn(text); table != nil {
-		keys, err = parseColumn(table, column)
-	} else {
-		return parseList[config.PublicKey](name, text)
+		read, err = parseColumn(table, column)
+	} else if read, err = parseList[validatorKey](name, text); err != nil {
+		return nil, err
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s, %w", name, err)
-	} else if len(keys) == 0 {
+	} else if len(read) == 0 {
 		return nil, fmt.Errorf("%s lists nothing", name)
+	}
+	for _, key := range read {
+		keys = append(keys, config.PublicKey(key))
 	}
 	return keys, nil
 }
 
-func parseDeposits(text string) ([]config.PublicKey, error) {
+func parseDeposits(text string) ([]validatorKey, error) {
 	var deposits []struct{ Pubkey string }
 	if err := json.Unmarshal([]byte(text), &deposits); err != nil {
 		return nil, fmt.Errorf("read as deposit data: %w", err)
 	}
-	keys := make([]config.PublicKey, len(deposits))
+	keys := make([]validatorKey, len(deposits))
 	for i, d := range deposits {
 		if err := keys[i].UnmarshalText([]byte(d.Pubkey)); err != nil {
 			return nil, fmt.Errorf("the pubkey of entry %d: %w", i+1, err)
@@ -63,15 +85,19 @@ func keyColumn(text string) (*csv.Reader, int) {
 	for _, comma := range ",;\t" {
 		table := csv.NewReader(strings.NewReader(text))
 		table.Comma, table.Comment, table.FieldsPerRecord = comma, '#', -1
-		heading, _ := table.Read() // a line that is no CSV is no heading
-		if column := slices.IndexFunc(heading, keyHeading.MatchString); column >= 0 {
-			return table, column
+		for range titleLines + 1 {
+			heading, err := table.Read()
+			if err != nil || slices.ContainsFunc(heading, anyKey.MatchString) { // no key may be passed over as a title
+				break
+			} else if column := slices.IndexFunc(heading, keyHeading.MatchString); column >= 0 {
+				return table, column
+			}
 		}
 	}
 	return nil, 0
 }
 
-func parseColumn(table *csv.Reader, column int) (keys []config.PublicKey, _ error) {
+func parseColumn(table *csv.Reader, column int) (keys []validatorKey, _ error) {
 	for {
 		row, err := table.Read()
 		switch {
@@ -82,7 +108,7 @@ func parseColumn(table *csv.Reader, column int) (keys []config.PublicKey, _ erro
 		case strings.TrimSpace(strings.Join(row, "")) == "":
 			continue
 		}
-		var key config.PublicKey
+		var key validatorKey
 		if line, _ := table.FieldPos(0); column >= len(row) {
 			return nil, fmt.Errorf("line %d: it ends before the column of keys", line)
 		} else if err := key.UnmarshalText([]byte(strings.TrimSpace(row[column]))); err != nil {

@@ -20,6 +20,7 @@ func TestValidatorsAreReadAsPoolsKeepThem(t *testing.T) {
 	first, second := fmt.Sprintf("%x", want[0][:]), fmt.Sprintf("0x%x", want[1][:])
 	for _, form := range []string{
 		"%s\n%s\n", "pubkey\r%s\r%s", "index,Public Key,balance\r\n1,%s,32\r\n2, %s ,\"32,5\"\r\n,,\r\n", "# ours\nvalidator_pubkey;name\n%s;a\n\n%s;b\n", "name\tpubkey\n\t%s\nb\t%s\n",
+		"sep=;\nOur validators\n\nname;pubkey\na;%s\nb;%s\n",
 		`[{"pubkey": "%s", "amount": 32000000000}, {"withdrawal_credentials": "01", "pubkey": "%s"}]`,
 	} {
 		keys, err := parseValidators("list", fmt.Sprintf(form, first, second))
@@ -31,10 +32,22 @@ func TestValidatorsAreReadAsPoolsKeepThem(t *testing.T) {
 		"pubkey\n%s\n0x12\n":             "list, line 3: not a key",
 		`[{"pubkey": "%s"}, {"key": 1}]`: "the pubkey of entry 2",
 		`[{"pubkey": "%s"},`:             "read as deposit data",
+		"0x%s\npubkey\n0x%[1]s\n":        "line 2",
 		"pubkey\n# %s":                   "lists nothing",
 	} {
 		_, err := parseValidators("list", fmt.Sprintf(form, first))
 		require.ErrorContains(t, err, want)
+	}
+}
+
+func TestPostQuantumKeysAreReadAsNodesGiveThem(t *testing.T) {
+	key := strings.Repeat("ab", 40)
+	want, err := parseValidators("list", "0x0000000000000000"+key)
+	require.NoError(t, err)
+	for _, form := range []string{"0x%s", "index,pubkey\n1,0x%s", `[{"pubkey": "%s"}]`} {
+		keys, err := parseValidators("list", fmt.Sprintf(form, key))
+		require.NoError(t, err, form)
+		require.Equal(t, want, keys, form)
 	}
 }
 

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -28,7 +27,7 @@ func (r *Relay) keepBooks(ctx context.Context) {
 					return m.Name
 				}
 			}
-			return fmt.Sprint("relay ", id)
+			return ""
 		},
 	}
 	keeper.Run(ctx)

@@ -16,6 +16,10 @@ const owedEpochs = 4
 type Balance struct {
 	Slot  auction.Slot
 	Stake stake.Gwei
+	// Entered are the builders that the balance before it did not have, such as a spare that the members have moved to.
+	Entered []Builder
+
+	builders []Builder
 }
 
 // balances checks that the lines explain each change in the stake.
@@ -34,7 +38,7 @@ type balances struct {
 // note takes a page's balance if that was read as the page became final, so that they come in order.
 func (c *balances) note(page *Page) {
 	if page.ReadAt < page.First+2*c.epoch {
-		c.ahead = append(c.ahead, Balance{page.ReadAt, page.balance()})
+		c.ahead = append(c.ahead, Balance{Slot: page.ReadAt, Stake: total(page.Builders), builders: page.Builders})
 	}
 }
 
@@ -55,12 +59,20 @@ func (c *balances) before(slot auction.Slot) (now Balance, difference string, fo
 	for _, b := range c.recent {
 		owed += b.Bid
 	}
+	if c.last != nil {
+		now.Entered = slices.DeleteFunc(slices.Clone(now.builders), func(b Builder) bool {
+			return slices.ContainsFunc(c.last.builders, func(old Builder) bool { return old.Key == b.Key })
+		})
+	}
 	if c.last != nil && c.last.Slot >= c.blindUntil {
-		switch in, out := c.last.Stake+c.deposits, now.Stake+c.spent; {
-		case in > out+c.wasOwed:
-			difference = fmt.Sprintf("at least %s ETH has left the stake since slot %d with no bid, as in an exit", config.InEther(in-out-c.wasOwed), c.last.Slot)
-		case out > in+owed:
-			difference = fmt.Sprintf("the stake has at least %s ETH more than its deposits and bids since slot %d explain", config.InEther(out-in-owed), c.last.Slot)
+		// Any of the deposits may be part of what those builders brought.
+		brought := total(now.Entered)
+		least, most, out := c.last.Stake+max(c.deposits, brought), c.last.Stake+c.deposits+brought, now.Stake+c.spent
+		switch {
+		case least > out+c.wasOwed:
+			difference = fmt.Sprintf("at least %s ETH has left the stake since slot %d with no bid, as in an exit", config.InEther(least-out-c.wasOwed), c.last.Slot)
+		case out > most+owed:
+			difference = fmt.Sprintf("the stake has at least %s ETH more than its deposits and bids since slot %d explain", config.InEther(out-most-owed), c.last.Slot)
 		}
 	}
 	c.last, c.wasOwed, c.spent, c.deposits = &now, owed, 0, 0

@@ -27,7 +27,7 @@ import (
 
 const epoch, ourIndex = 4, 7
 
-var ourKey = auction.PublicKey{1}
+var ourKey, spareKey = auction.PublicKey{1}, auction.PublicKey{3}
 
 // world is a chain whose roots are its slots plus one, and a ledger.
 type world struct {
@@ -35,6 +35,8 @@ type world struct {
 	blocks  []beacon.FinalBlock
 	pruned  auction.Slot
 	balance stake.Gwei
+	spare   stake.Gwei
+	names   []string
 	agreed  []auction.PublicKey
 	pages   map[auction.Slot][]byte
 	rows    []ledger.Row
@@ -42,7 +44,7 @@ type world struct {
 
 func newWorld() *world {
 	w := &world{network: ethtest.Network(eth.Gloas, time.Date(2027, 1, 25, 23, 59, 0, 0, time.UTC), 12*time.Second), pages: map[auction.Slot][]byte{}, balance: 1000, agreed: []auction.PublicKey{ourKey}}
-	w.network.SlotsPerEpoch = epoch
+	w.network.SlotsPerEpoch, w.names = epoch, []string{"ann", "bob"}
 	w.extend(0)
 	return w
 }
@@ -75,7 +77,7 @@ func (w *world) finish(t *testing.T, epochs int) {
 func (w *world) catchUp(t *testing.T) error {
 	k := Keeper{
 		Network: w.network, Ledger: w, Chain: w, Builders: func(auction.Slot) []auction.PublicKey { return w.agreed },
-		NameOf: func(_ auction.Slot, id roster.RelayID) string { return []string{"ann", "bob"}[id] },
+		NameOf: func(_ auction.Slot, id roster.RelayID) string { return w.names[id] },
 	}
 	return k.CatchUp(t.Context(), time.Now().Add(time.Hour))
 }
@@ -92,7 +94,9 @@ func (w *world) FinalBlock(_ context.Context, root auction.Hash) (beacon.FinalBl
 }
 
 func (w *world) BuilderAfter(_ context.Context, _ beacon.BidBlock, key auction.PublicKey) (beacon.Builder, error) {
-	if key != ourKey {
+	if key == spareKey {
+		return beacon.Builder{Index: ourIndex + 1, Status: beacon.Active, Deposit: beacon.Deposit{Balance: w.spare}}, nil
+	} else if key != ourKey {
 		return beacon.Builder{Status: beacon.Unknown}, nil
 	}
 	return beacon.Builder{Index: ourIndex, Status: beacon.Active, Deposit: beacon.Deposit{Balance: w.balance}}, nil
@@ -142,6 +146,7 @@ type document struct {
 		Debts       string `json:"debts_eth"`
 		Deposits    string `json:"deposits_eth"`
 		Differences []Difference
+		Entered     []map[string]string
 	}
 }
 
@@ -207,6 +212,52 @@ func TestTheStakeOfABuilderThatWasLeftIsStillWatched(t *testing.T) {
 	d, err := w.statement(t, Request{By: "builder"})
 	require.NoError(t, err)
 	d.requireDifferences(t, map[auction.Slot]string{stolen: "did not deliver", 44: "0.00000096 ETH has left the stake"})
+}
+
+func TestASparesStakeIsNoDifferenceAndHidesNone(t *testing.T) {
+	for lost, want := range map[stake.Gwei]map[auction.Slot]string{0: nil, 300: {12: "0.0000003 ETH has left the stake"}} {
+		w := newWorld()
+		w.finish(t, 2)
+		w.agreed, w.spare, w.balance = []auction.PublicKey{spareKey}, 300, w.balance-lost
+		w.finish(t, 3)
+		d, err := w.statement(t, Request{By: "day"})
+		require.NoError(t, err)
+		d.requireDifferences(t, want)
+		require.Equal(t, []map[string]string{{"slot": "12", "builder": spareKey.String(), "stake_eth": "0.0000003"}}, d.Summary.Entered)
+	}
+}
+
+func TestADepositIsNotCreditedToTheBuilderOfItsBlock(t *testing.T) {
+	w := newWorld()
+	b := w.extend(10)
+	b.Deposits, w.balance = []beacon.BuilderDeposit{{Key: ourKey, Amount: 500}}, w.balance+500
+	w.sell(b, 10e9)
+	w.finish(t, 1)
+	d, err := w.statement(t, Request{By: "builder"})
+	require.NoError(t, err)
+	require.Len(t, d.Rows, 2)
+	require.Equal(t, []string{nobody, "0.0000005", "1", "0"}, []string{d.Rows[0]["builder"], d.Rows[0]["deposits_eth"], d.Rows[1]["sales"], d.Rows[1]["deposits_eth"]})
+}
+
+func TestAJoinerLeavesAPageToThoseWhoKnowTheLeaversName(t *testing.T) {
+	for wait, want := range map[int]string{0: "bob", namingSlots: "relay 1"} {
+		w := newWorld()
+		w.sell(w.extend(10), 10e9)
+		for w.names[1] = ""; len(w.blocks) <= epoch; {
+			w.extend(0)
+		}
+		require.ErrorIs(t, w.catchUp(t), errStranger)
+		for range wait {
+			w.extend(0)
+		}
+		if wait == 0 {
+			w.names[1] = "bob"
+		}
+		require.NoError(t, w.catchUp(t))
+		d, err := w.statement(t, Request{By: "slot"})
+		require.NoError(t, err)
+		require.Equal(t, want, d.Rows[0]["taken_by"])
+	}
 }
 
 func TestSlotsThatNoNodeHasAreNamedUntilOneDoes(t *testing.T) {

@@ -71,9 +71,9 @@ func decodePage(encoded []byte) (p Page, err error) {
 	return p, err
 }
 
-func (p *Page) balance() (total stake.Gwei) {
-	for _, b := range p.Builders {
-		total += b.Balance
+func total(builders []Builder) (sum stake.Gwei) {
+	for _, b := range builders {
+		sum += b.Balance
 	}
-	return total
+	return sum
 }

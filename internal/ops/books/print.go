@@ -46,7 +46,7 @@ func Print(ctx context.Context, r Request, out, aside io.Writer) error {
 		table, visit = tabular.New(out, r.Format, slices.Concat([]string{r.By}, amountColumns, []string{"served", "served_eth"})...), sums.byMember
 	case "builder":
 		table = tabular.New(out, r.Format, append([]string{r.By}, amountColumns...)...)
-		visit = func(l *Line) { sums.of(cmp.Or(l.builder(), nobody)).add(&l.Amounts) }
+		visit = func(l *Line) { sums.credit(cmp.Or(l.builder(), nobody), l) }
 	default:
 		table = tabular.New(out, r.Format, append([]string{r.By}, amountColumns...)...)
 		visit = func(l *Line) { sums.of(l.Time.Format(time.DateOnly)).add(&l.Amounts) }
@@ -85,18 +85,24 @@ func (s sums) of(name string) *sum {
 	return s[name]
 }
 
-// byMember gives a sale to the first relay that took its bid, so that the rows add up to the total.
-func (s sums) byMember(l *Line) {
-	sale, taker := l.Amounts, nobody
-	if len(l.TakenBy) > 0 {
-		taker = l.TakenBy[0]
-	}
+// credit gives a line to a name, except for its deposit, which only happened to be in that block.
+func (s sums) credit(name string, l *Line) {
+	sale := l.Amounts
 	if sale.Deposits.Clear(); !l.Deposits.IsZero() {
 		s.of(nobody).add(&Amounts{Deposits: l.Deposits})
 	}
-	s.of(taker).add(&sale)
+	s.of(name).add(&sale)
+}
+
+// byMember gives a sale to the first relay that took its bid, so that the rows add up to the total.
+func (s sums) byMember(l *Line) {
+	taker := nobody
+	if len(l.TakenBy) > 0 {
+		taker = l.TakenBy[0]
+	}
+	s.credit(taker, l)
 	for _, name := range l.ServedBy {
-		s.of(name).served.add(&sale)
+		s.of(name).served.add(&l.Amounts)
 	}
 }
 
@@ -126,6 +132,13 @@ func (s *Summary) document() map[string]any {
 			d[name] = map[string]string{"slot": fmt.Sprint(b.Slot), "stake_eth": inEther(new(inWei(b.Stake)))}
 		}
 	}
+	entered := []map[string]string{}
+	for _, e := range s.Entries {
+		for _, b := range e.Entered {
+			entered = append(entered, map[string]string{"slot": fmt.Sprint(e.Slot), "builder": b.Key.String(), "stake_eth": config.InEther(b.Balance).String()})
+		}
+	}
+	d["entered"] = entered
 	return d
 }
 
@@ -137,6 +150,11 @@ func (s *Summary) sentences() string {
 	if s.Opening != nil {
 		fmt.Fprintf(&text, "The chain had the stake at %s ETH in slot %d, and %s in slot %d, before the bids that it had yet to take.\n",
 			inEther(new(inWei(s.Opening.Stake))), s.Opening.Slot, inEther(new(inWei(s.Closing.Stake))), s.Closing.Slot)
+	}
+	for _, e := range s.Entries {
+		for _, b := range e.Entered {
+			fmt.Fprintf(&text, "Builder %s entered the books with %s ETH in slot %d.\n", b.Key, config.InEther(b.Balance), e.Slot)
+		}
 	}
 	fmt.Fprintf(&text, "Differences from the chain: %d.\n", len(s.Differences))
 	for _, d := range s.Differences {

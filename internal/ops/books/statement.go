@@ -26,7 +26,9 @@ type Summary struct {
 	Total Amounts
 	// Opening and Closing are the first and last balances that were read in its slots, if any were.
 	Opening, Closing *Balance
-	Differences      []Difference
+	// Entries are those of its balances that have a builder for the first time.
+	Entries     []Balance
+	Differences []Difference
 	// Unread counts the slots whose page is missing. None of their sales is in the statement.
 	Unread auction.Slot
 
@@ -163,6 +165,9 @@ func (s *Summary) checkBalances(slot auction.Slot) {
 			return
 		} else if s.differ(balance.Slot, difference); !s.has(balance.Slot) {
 			continue
+		}
+		if len(balance.Entered) > 0 {
+			s.Entries = append(s.Entries, balance)
 		}
 		if s.Closing = &balance; s.Opening == nil {
 			s.Opening = &balance

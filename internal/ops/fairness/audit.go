@@ -57,6 +57,9 @@ func (a *Audit) Print(ctx context.Context, format string, out, aside io.Writer) 
 	if err != nil {
 		return err
 	}
+	if err := a.checkKeys(); err != nil {
+		return err
+	}
 	indexes, err := a.Chain.Indexes(ctx, a.Validators)
 	if err != nil {
 		return err
@@ -80,6 +83,17 @@ func (a *Audit) Print(ctx context.Context, format string, out, aside io.Writer) 
 		return err
 	}
 	return errors.New("a proposer was offered less than the best bid")
+}
+
+// checkKeys refuses keys that the node could not look up, which would leave their slots out without a word.
+func (a *Audit) checkKeys() error {
+	network := a.Chain.Network()
+	for _, key := range a.Validators {
+		if _, isPQ := eth.AsPQ(key); !isPQ && network.InIzar(network.SlotAt(time.Now())) {
+			return fmt.Errorf("%s is a BLS key, and from Izar on the chain knows validators only by their post-quantum keys: list those", key)
+		}
+	}
+	return nil
 }
 
 func (a *Audit) slots() (first, end auction.Slot, err error) {
