@@ -183,7 +183,7 @@ func TestEveryRelayKnowsWhichMemberDidWhat(t *testing.T) {
 		listed, err = sh.command("acts", "--config", "tokyo-1/relay.toml").Output()
 		return err == nil && strings.Contains(string(listed), "builders block")
 	}, time.Minute, 200*time.Millisecond)
-	require.Regexp(t, `us-east-1 +builders add +`+builder+`; as "lavish", with 1000 ETH of collateral.*\n.*us-west-1 +resume-stake.*\n.*eu-west-1 +builders block +`+builder+`; alone`, string(listed))
+	require.Regexp(t, `us-east-1 +builders add +`+builder+`; as "lavish", with 1000 ETH of collateral, up to 1 ETH unsimulated.*\n.*us-west-1 +resume-stake.*\n.*eu-west-1 +builders block +`+builder+`; alone`, string(listed))
 }
 
 func TestTheScenarioExpelSellsEverySlot(t *testing.T) {

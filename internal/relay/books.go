@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -27,7 +28,7 @@ func (r *Relay) keepBooks(ctx context.Context) {
 					return m.Name
 				}
 			}
-			return ""
+			return fmt.Sprint("relay ", id)
 		},
 	}
 	keeper.Run(ctx)

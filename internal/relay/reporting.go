@@ -46,7 +46,7 @@ type reporting struct {
 func (r *Relay) openReporting(foundWholeFrom auction.Slot) (err error) {
 	self := r.setup.Self.ID
 	r.ledger, err = ledger.Open(ledger.Config{
-		Dir: filepath.Join(r.setup.Relay.DataDir, "ledger"), Self: r.setup.Self.ID, Roster: r.home().Members(),
+		Dir: filepath.Join(r.setup.Relay.DataDir, "ledger"), Self: r.setup.Self.ID, Name: r.setup.Self.Name, Roster: r.home().Members(),
 		Peers: r.calls, Group: &r.tables, Store: r.store, Closed: r.lastClosedSlot, SettledBelow: r.settledBelow, FoundWholeFrom: foundWholeFrom,
 		Repaired: func() bool { return r.repairer.Progress().Whole }, AwaitLull: r.awaitLull, Logger: r.log,
 		TraceSlots: r.timetable.SlotsBeyond(r.setup.Relay.TraceRetention.Duration), KeepFrom: r.timetable.KeepFrom,

@@ -47,11 +47,12 @@ type Block struct {
 // wallet. Whoever else has the builder's key can spend the stake on a block that pays anybody.
 type Sale uint8
 
-// A block is Unknown until a row is found, or a quorum has none.
+// A block is Unknown until a row is found, or a quorum has none. It is Forged if no relay even stored its bid.
 const (
 	Unknown Sale = iota
 	Sold
 	Unsold
+	Forged
 )
 
 // Builder is the network's entry in the state after a block.
@@ -115,9 +116,12 @@ func Audit(book Book, builder Builder, tip auction.Hash, epoch auction.Slot, loo
 		case blocks[i-1].BuiltOn != b.Payload:
 			found.Missed = max(found.Missed, b.Slot)
 			a.Owed += b.valueIf(b.Slot >= a.Settled)
+			if b.Sale == Forged { // a bid of the relays' own has no row either, if they missed its payload
+				a.Stray = max(a.Stray, b.Slot)
+			}
 		default:
 			a.Owed += b.valueIf(b.Slot > cleared)
-			if b.Sale == Unsold && b.Value > 0 {
+			if b.Sale >= Unsold && b.Value > 0 {
 				a.Stray = max(a.Stray, b.Slot)
 			}
 		}

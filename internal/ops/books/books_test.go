@@ -31,15 +31,16 @@ var ourKey, spareKey = auction.PublicKey{1}, auction.PublicKey{3}
 
 // world is a chain whose roots are its slots plus one, and a ledger.
 type world struct {
-	network *eth.Network
-	blocks  []beacon.FinalBlock
-	pruned  auction.Slot
-	balance stake.Gwei
-	spare   stake.Gwei
-	names   []string
-	agreed  []auction.PublicKey
-	pages   map[auction.Slot][]byte
-	rows    []ledger.Row
+	network  *eth.Network
+	blocks   []beacon.FinalBlock
+	pruned   auction.Slot
+	balance  stake.Gwei
+	spare    stake.Gwei
+	names    []string
+	recorded map[roster.RelayID]string
+	agreed   []auction.PublicKey
+	pages    map[auction.Slot][]byte
+	rows     []ledger.Row
 }
 
 func newWorld() *world {
@@ -125,7 +126,7 @@ func (w *world) SoldIn(first, end auction.Slot) ([]ledger.Row, error) {
 func (w *world) Credits(_ context.Context, first, end auction.Slot) ([]ledger.Row, []ledger.Credit, error) {
 	rows, err := w.SoldIn(first, end)
 	slices.Reverse(rows)
-	return rows, slices.Repeat([]ledger.Credit{{Payment: &ledger.Payment{FromStake: true}, TakenBy: []roster.RelayID{1}, ServedBy: []roster.RelayID{0, 1}}}, len(rows)), err
+	return rows, slices.Repeat([]ledger.Credit{{Payment: &ledger.Payment{FromStake: true}, TakenBy: []roster.RelayID{1}, ServedBy: []roster.RelayID{0, 1}, Names: w.recorded}}, len(rows)), err
 }
 
 func serve(t testing.TB, d Desk) string {
@@ -239,25 +240,15 @@ func TestADepositIsNotCreditedToTheBuilderOfItsBlock(t *testing.T) {
 	require.Equal(t, []string{nobody, "0.0000005", "1", "0"}, []string{d.Rows[0]["builder"], d.Rows[0]["deposits_eth"], d.Rows[1]["sales"], d.Rows[1]["deposits_eth"]})
 }
 
-func TestAJoinerLeavesAPageToThoseWhoKnowTheLeaversName(t *testing.T) {
-	for wait, want := range map[int]string{0: "bob", namingSlots: "relay 1"} {
-		w := newWorld()
-		w.sell(w.extend(10), 10e9)
-		for w.names[1] = ""; len(w.blocks) <= epoch; {
-			w.extend(0)
-		}
-		require.ErrorIs(t, w.catchUp(t), errStranger)
-		for range wait {
-			w.extend(0)
-		}
-		if wait == 0 {
-			w.names[1] = "bob"
-		}
-		require.NoError(t, w.catchUp(t))
-		d, err := w.statement(t, Request{By: "slot"})
-		require.NoError(t, err)
-		require.Equal(t, want, d.Rows[0]["taken_by"])
-	}
+// A page is written epochs after its sales, and relays forget a roster within slots.
+func TestAMemberThatHasLeftKeepsItsName(t *testing.T) {
+	w := newWorld()
+	w.sell(w.extend(10), 10e9)
+	w.names[1], w.recorded = "relay 1", map[roster.RelayID]string{1: "bob"}
+	w.finish(t, 1)
+	d, err := w.statement(t, Request{By: "slot"})
+	require.NoError(t, err)
+	require.Equal(t, []string{"bob", "ann, bob"}, []string{d.Rows[0]["taken_by"], d.Rows[0]["served_by"]})
 }
 
 func TestSlotsThatNoNodeHasAreNamedUntilOneDoes(t *testing.T) {

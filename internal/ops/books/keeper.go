@@ -1,9 +1,9 @@
 package books
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -15,11 +15,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 )
-
-// namingSlots gives every voter a turn at a page, before one is written with a relay's id in place of its name.
-const namingSlots = 128
-
-var errStranger = errors.New("a relay that left before this one joined had a part in a sale")
 
 // Ledger is where the pages and the sales are kept.
 type Ledger interface {
@@ -48,9 +43,8 @@ type Keeper struct {
 	HasTurn func(auction.Slot) bool
 	// Builders returns the keys that the members have agreed on for a slot.
 	Builders func(auction.Slot) []auction.PublicKey
-	// NameOf returns "" for a relay that is in none of this one's rosters.
-	NameOf func(auction.Slot, roster.RelayID) string
-	Logger *slog.Logger
+	NameOf   func(auction.Slot, roster.RelayID) string
+	Logger   *slog.Logger
 }
 
 // Run takes its turns in the middle of a slot, when neither an auction nor a delivery is at its height.
@@ -211,12 +205,7 @@ func (w *writer) addParts(ctx context.Context, page *Page, end auction.Slot) err
 	for i, row := range slices.Backward(rows) {
 		places := func(relays []roster.RelayID) (places []int) {
 			for _, id := range relays {
-				name := w.NameOf(row.Key.Slot, id)
-				if name == "" && page.ReadAt < end+namingSlots {
-					err = errStranger
-				} else if name == "" {
-					name = fmt.Sprint("relay ", id)
-				}
+				name := cmp.Or(credits[i].Names[id], w.NameOf(row.Key.Slot, id))
 				if !slices.Contains(page.Relays, name) {
 					page.Relays = append(page.Relays, name)
 				}

@@ -20,6 +20,7 @@ const (
 type Sales interface {
 	HasSold(stake.Block) bool
 	ConfirmSold(context.Context, stake.Block) (bool, error)
+	ConfirmBid(context.Context, stake.Block) (bool, error)
 }
 
 // verdicts has a quorum's last word on each block for which this relay has no row. It is safe for concurrent use.
@@ -31,6 +32,8 @@ type verdicts struct {
 type verdict struct {
 	slot auction.Slot
 	sale stake.Sale
+	// listed is set once the slot's bids have been searched, which need not be done again.
+	listed bool
 }
 
 // on never waits, since bids wait for the audit. It asks again at each audit, in case the row is only late.
@@ -40,24 +43,31 @@ func (v *verdicts) on(b stake.Block, tip auction.Slot, sales Sales) stake.Sale {
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	last := v.blocks[b.Payload].sale
-	if last != stake.Sold && b.Slot+recordedWithin <= tip {
-		go v.ask(b, sales)
+	last := v.blocks[b.Payload]
+	if last.sale != stake.Sold && b.Slot+recordedWithin <= tip {
+		go v.ask(b, last, sales)
 	}
-	return last
+	return last.sale
 }
 
-func (v *verdicts) ask(b stake.Block, sales Sales) {
+func (v *verdicts) ask(b stake.Block, last verdict, sales Sales) {
 	ctx, cancel := context.WithTimeout(context.Background(), confirmLimit)
 	defer cancel()
 	sold, err := sales.ConfirmSold(ctx, b)
+	switch last.slot = b.Slot; {
+	case err != nil:
+		return
+	case sold:
+		last.sale = stake.Sold
+	case !last.listed:
+		bid, err := sales.ConfirmBid(ctx, b)
+		if last.sale, last.listed = stake.Unsold, err == nil; last.listed && !bid {
+			last.sale = stake.Forged
+		}
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if err == nil && sold {
-		v.blocks[b.Payload] = verdict{b.Slot, stake.Sold}
-	} else if err == nil {
-		v.blocks[b.Payload] = verdict{b.Slot, stake.Unsold}
-	}
+	v.blocks[b.Payload] = last
 }
 
 func (v *verdicts) forget(before auction.Slot) {

@@ -50,8 +50,12 @@ func (branch) BuilderAfter(_ context.Context, _ beacon.BidBlock, key auction.Pub
 	return beacon.Builder{Index: 3, Status: beacon.Active, Deposit: beacon.Deposit{Balance: stake.Reserve + 100}}, nil
 }
 
-// sales has the slots for which this relay has a row, and those for which only a quorum has.
-type sales struct{ here, elsewhere []auction.Slot }
+// sales has the slots for which this relay has a row, and those for which only a quorum has. Relays stored the bid of each slot in bid.
+type sales struct{ here, elsewhere, bid []auction.Slot }
+
+func (s *sales) ConfirmBid(_ context.Context, b stake.Block) (bool, error) {
+	return slices.Contains(s.bid, b.Slot), nil
+}
 
 func (s *sales) HasSold(b stake.Block) bool { return slices.Contains(s.here, b.Slot) }
 
@@ -135,6 +139,22 @@ func TestTakingsLeaveOutABlockThatTheRelaysDidNotSell(t *testing.T) {
 		s := r.Status()
 		return s.Takings == 4+1 && s.Stray == 2
 	}, 10*time.Second, 50*time.Millisecond)
+}
+
+// A thief's proposer is paid whether or not a payload comes.
+func TestAMissedPayloadIsAStrayOnlyIfNoRelayHadItsBid(t *testing.T) {
+	chain := branch{0: {}}
+	for slot := auction.Slot(1); slot <= 7; slot++ {
+		chain[slot] = stake.Block{Slot: slot, Parent: named(slot - 1), Payload: named(slot), Builder: 3, Value: 8 >> slot}
+	}
+	r := startRelays(t, chain, nil, nil)[0]
+	r.id.Network.GenesisTime = time.Now().Add(-2 * time.Minute)
+	r.Sales = &sales{bid: []auction.Slot{1, 3}}
+	for range 10 {
+		r.on(7)
+		time.Sleep(20 * time.Millisecond)
+	}
+	require.Eventually(t, func() bool { r.on(7); return r.Status().Stray == 2 }, 3*time.Second, 50*time.Millisecond)
 }
 
 func TestAKeyFileDecidesNothingForOtherRelays(t *testing.T) {

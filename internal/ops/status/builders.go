@@ -62,7 +62,7 @@ func (c BuilderCommand) describe() string {
 	b := c.Builder
 	parts := []string{auction.PublicKey(b.Key).String()}
 	if terms := b.Terms(); c.Action == "add" {
-		parts = append(parts, fmt.Sprintf("as %q, with %s ETH of collateral, up to %s ETH unsimulated", b.Name, config.Ether(terms.Collateral), config.Ether(terms.MaxBid)))
+		parts = append(parts, fmt.Sprintf("as %q, with %s ETH of collateral, up to %s ETH unsimulated", b.Name, config.Ether(terms.Collateral), config.Ether(cmp.Or(terms.MaxBid, trust.DefaultMaxBid))))
 	}
 	if b.FirmBids {
 		parts = append(parts, "firm bids")

@@ -1,6 +1,7 @@
 package dataapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -62,7 +63,8 @@ func RouteSales(mux *web.Mux, sales Sales, nameOf func(roster.RelayID) string) {
 	})
 }
 
-func asSales(d ledger.Dealings, nameOf func(roster.RelayID) string) slotSales {
+func asSales(d ledger.Dealings, inRoster func(roster.RelayID) string) slotSales {
+	nameOf := func(id roster.RelayID) string { return cmp.Or(d.Names[id], inRoster(id)) }
 	shown := slotSales{Delivered: []saleRow{}, Offered: []offerRow{}}
 	for _, p := range d.Offered {
 		shown.Offered = append(shown.Offered, offerRow{nameOf(p.By), p.BlockHash.String(), p.Value.String(), p.AtMs, max(p.AtMs, p.LastMs)})

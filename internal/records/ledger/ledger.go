@@ -35,6 +35,7 @@ type Config struct {
 	// Dir is a directory of the ledger's own.
 	Dir    string
 	Self   roster.RelayID
+	Name   string
 	Roster *roster.Roster
 	Peers  rpc.Peers
 	Group  *replicated.Group

@@ -55,7 +55,7 @@ func newNetwork(tb testing.TB) *network {
 
 func (n *network) start(id roster.RelayID, dir string) {
 	l, err := Open(Config{
-		Dir: dir, Self: id, Roster: n.links.Roster, Peers: n.links.Ports[id], Store: storetest.Open(n, store.Options{}),
+		Dir: dir, Self: id, Name: string(rune('a' + id)), Roster: n.links.Roster, Peers: n.links.Ports[id], Store: storetest.Open(n, store.Options{}),
 		Repaired: func() bool { return !n.refilling[id].Load() }, Refilling: n.refilling[id].Load, Group: new(replicated.Group),
 		Closed: func() auction.Slot { return closedSlot }, SettledBelow: func() auction.Slot { return closedSlot },
 		AwaitLull: func(context.Context) {}, Logger: slog.New(slog.DiscardHandler),

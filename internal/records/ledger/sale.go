@@ -35,6 +35,8 @@ type Part struct {
 	// LastMs is that of the last, if there were several.
 	LastMs int64          `cbor:"4,keyasint,omitzero"`
 	By     roster.RelayID `cbor:"-"`
+	// Name is that relay's, since the record outlasts the roster.
+	Name string `cbor:"5,keyasint,omitzero"`
 }
 
 // Payment says how a sold block paid its proposer. Its fields are a stored format.
@@ -55,6 +57,8 @@ type Dealings struct {
 	Sold                        []Row
 	Payments                    []Payment
 	Entered, Offered, Published []Part
+	// Names has what the relays in those parts were called, where the record says.
+	Names map[roster.RelayID]string
 }
 
 // parts are those that this relay has yet to note, since it does not know which block is sold.
@@ -107,6 +111,7 @@ func (p *parts) edit(slot auction.Slot, change func(*slotParts)) {
 
 func (l *Ledger) noteParts(slot auction.Slot, kind FactKind, parts []Part) {
 	for _, part := range parts {
+		part.Name = l.config.Name
 		body, _ := cbor.Marshal(part) // numbers and bytes always encode
 		l.Note(slot, kind, body)
 	}
@@ -173,6 +178,7 @@ type Credit struct {
 	// Payment is nil if an earlier release recorded the block, or the record has expired.
 	Payment                        *Payment
 	TakenBy, ServedBy, PublishedBy []roster.RelayID
+	Names                          map[roster.RelayID]string
 }
 
 // Credit says how a block was paid for, and who took part in its sale.
@@ -186,7 +192,7 @@ func (d *Dealings) Credit(row Row) Credit {
 		}
 		return relays
 	}
-	c := Credit{TakenBy: relaysIn(d.Entered, row.IsInferred()), ServedBy: relaysIn(d.Offered, row.IsInferred()), PublishedBy: relaysIn(d.Published, true)}
+	c := Credit{TakenBy: relaysIn(d.Entered, row.IsInferred()), ServedBy: relaysIn(d.Offered, row.IsInferred()), PublishedBy: relaysIn(d.Published, true), Names: d.Names}
 	for _, p := range d.Payments {
 		if p.BlockHash == row.Rank.BlockHash && p.Value == row.Rank.Value {
 			c.Payment = &p
@@ -198,11 +204,13 @@ func (d *Dealings) Credit(row Row) Credit {
 // add passes over what it cannot read, which a later release may have written.
 func (d *Dealings) add(facts []Fact) {
 	lists := map[FactKind]*[]Part{Entered: &d.Entered, Offered: &d.Offered, Published: &d.Published}
+	d.Names = map[roster.RelayID]string{}
 	for _, fact := range facts {
 		var payment Payment
 		part := Part{By: fact.By}
 		if list := lists[fact.Kind]; list != nil && cbor.Unmarshal(fact.Body, &part) == nil {
 			*list = append(*list, part)
+			d.Names[part.By] = cmp.Or(part.Name, d.Names[part.By])
 		} else if fact.Kind == Sold && cbor.Unmarshal(fact.Body, &payment) == nil && !slices.Contains(d.Payments, payment) {
 			d.Payments = append(d.Payments, payment)
 		}

@@ -39,10 +39,11 @@ func TestTheRecordHasEachRelaysPartInASale(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, d.Sold, 1)
 	require.Equal(t, []Payment{{BlockHash: sold.Rank.BlockHash, Root: auction.Hash{7}, Value: sold.Rank.Value, Sure: true, Payee: d.Sold[0].FeeRecipient}}, d.Payments)
-	require.Equal(t, []Part{{sold.Rank.BlockHash, sold.Rank.Value, 1000, 0, 0}}, d.Entered)
-	require.Equal(t, []Part{{BlockHash: sold.Rank.BlockHash, By: 1}}, d.Published)
+	require.Equal(t, []Part{{sold.Rank.BlockHash, sold.Rank.Value, 1000, 0, 0, "a"}}, d.Entered)
+	require.Equal(t, []Part{{BlockHash: sold.Rank.BlockHash, By: 1, Name: "b"}}, d.Published)
 	require.Len(t, d.Offered, maxOffers+1)
-	require.Equal(t, Part{sold.Rank.BlockHash, sold.Rank.Value, 1000, 1250, follower}, d.Offered[0])
+	require.Equal(t, Part{sold.Rank.BlockHash, sold.Rank.Value, 1000, 1250, follower, d.Names[follower]}, d.Offered[0])
+	require.Equal(t, "b", d.Credit(d.Sold[0]).Names[1])
 }
 
 func FuzzDealings(f *testing.F) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/stake"
@@ -18,6 +19,13 @@ func (l *Ledger) ConfirmSold(ctx context.Context, b stake.Block) (bool, error) {
 	key := blockKey(b.Slot, b.Payload)
 	records, err := l.delivered.Lookup(ctx, [][]byte{key})
 	return err == nil && isSaleOf(records[string(key)], b), err
+}
+
+// ConfirmBid reports whether the relays stored a bid with a block's payload and value. It fails unless the slot's list is whole.
+func (l *Ledger) ConfirmBid(ctx context.Context, b stake.Block) (bool, error) {
+	// Find would let clients use up the queries, and so hide a theft.
+	rows, err := l.gather(ctx, Query{Kind: Received, Oldest: b.Slot, Newest: b.Slot, BlockHash: &b.Payload, Limit: Received.MaxRows(), PastFirstSlot: true})
+	return slices.ContainsFunc(rows, func(row Row) bool { return eth.InGwei(row.Rank.Value) == b.Value }), err
 }
 
 // isSaleOf fails for a block that whoever else has the builder's key has signed at another value than the relays sold it for.

@@ -11,7 +11,7 @@ import (
 
 func TestABlockIsASaleOnlyWithTheHashAndValueThatWereSold(t *testing.T) {
 	n := newNetwork(t)
-	bid := n.bid(1, 0, 30e9)
+	bid := n.bid(1, 0, 30e9, 0, 1)
 	require.NoError(t, n.relays[0].Deliver(bid))
 	for block, want := range map[stake.Block]bool{
 		{Slot: 1, Payload: bid.Rank.BlockHash, Value: 30}: true,
@@ -22,5 +22,8 @@ func TestABlockIsASaleOnlyWithTheHashAndValueThatWereSold(t *testing.T) {
 		sold, err := n.relays[follower].ConfirmSold(t.Context(), block)
 		require.NoError(t, err)
 		require.Equal(t, want, sold)
+		stored, err := n.relays[follower].ConfirmBid(t.Context(), block)
+		require.NoError(t, err)
+		require.Equal(t, want, stored)
 	}
 }
