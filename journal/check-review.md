@@ -1043,12 +1043,13 @@ These await a second reader. No mutant was dropped, and no rule proved redundant
 - `TestLanesMergeInAnyOrderAndReconcile` and `TestTheLanesOfManyBuildersDoNotTravelAsBulk` call renamed functions.
 - Four of the lanes' mutants point at where their rules now are. "A reply has the ceilings that its asker lacks" now empties the batches of them.
 
-## Two stories' set-up (awaits a second reader)
+## Two stories' set-up
 
 `TestABlockIsRecordedThoughEveryNodeIsDownUntilItsSlotIsLongOver` and `TestABlockBidOnceGetsItsValueOnceIntactVotersAreBack` each failed on 2 of 10 other pairs of seeds, at the line that says the row or its value is still missing.
 A node had shown the block before the faults began. Their block now takes 700 ms to import, and they pass on 16 of 16. No assertion changed.
+A second reader found both as strict. Each still demands first that the row or value is missing and then that it comes, and the second still catches its mutant.
 
-## Awaiting a second reader: several on-chain builders
+## Several on-chain builders
 
 - `TestAStakedBidWaitsOutAChangeOfSeats` has lost its K23 mark, and now demands that the bid is admitted.
 - `TestTheBuilderFailsUntilItIsActiveAndOurs` deposits 1 ETH and not 3, since a larger first deposit is refused. It checks that refusal.
@@ -1056,6 +1057,11 @@ A node had shown the block before the faults began. Their block now takes 700 ms
 - `requireDashboardWorks` spares the stake's five metrics on a network with no stake. `TestACoopCrossesTheForkWithNoRestartAndRefillsItsStake` runs it on one that has.
 - The tests of `ops/onchain` give a relay its keys through `Hold` and `SignWith`. The branch in `core/stake`'s tests marks an earlier builder's sales as `Former`. Tests that matched `builder_pq_key_file` in a message match its new words.
 - `deploy/alerts_test.yml` counts two more alerts. `TollgateRefusing` is silent while the builder's deposit is pending.
+
+A second reader compared each with its old form. The first two are stricter, and the last three as strict. So is the books' change to `ledger/sale_test.go`, which also demands an offer's last time.
+The third is as strict on a chain with one builder. With two, the load no longer says which must sign a slot. `TestAMemberIsExpelledAndItsKeyMadeWorthless` demands that on both sides of a move, and `expel` fails unless the first builder can exit.
+
+That reader's own changes await another. `ledger/sale_test.go` also demands each part's name. `ledger/sold_test.go` stores its bid, and also asks `ConfirmBid`. `TestEveryRelayKnowsWhichMemberDidWhat` also demands the listing's limit.
 
 ## A pause is no queue (awaits a second reader)
 
