@@ -3,8 +3,11 @@ package transporttest
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -67,6 +70,11 @@ func (n *Network) Reopen(id roster.RelayID) {
 
 func (n *Network) listen(config transport.Config) *transport.Transport {
 	relay, err := transport.Listen(config)
+	// A port that this process has just closed can stay bound for a moment.
+	for began := time.Now(); errors.Is(err, syscall.EADDRINUSE) && time.Since(began) < time.Second; {
+		time.Sleep(time.Millisecond)
+		relay, err = transport.Listen(config)
+	}
 	require.NoError(n.tb, err)
 	n.tb.Cleanup(func() { assert.NoError(n.tb, relay.Close()) })
 	return relay
