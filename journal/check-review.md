@@ -1088,3 +1088,9 @@ That reader's own changes await another. `ledger/sale_test.go` also demands each
 - `TestADateLeavesTimeForItsNewsToOutrunEveryWord` wanted a date beyond a word and a link, at one instant. It now wants exactly the first moment that is open when the news comes, at each millisecond of a beat.
 - `TestADatesSlackFollowsHowLongCopiesTake` needs five slow launches where it needed three, since the slack now covers a quarter of the copies.
 - The mutant "a standby waits for no lost region" follows a renamed call.
+
+## The right of way (awaits a second reader)
+
+- `TestASlotSellsThoughOneBidFillsAnInterfaceForLong` has lost its S10 mark, and must pass.
+- `TestSlowUploadsOfAnUntriedSizeHoldTheRegionLongerOnlyIfSeveralBuildersHaveThem` asked for a hold of 600 ms. `TestSlowUploadsHoldTheRegionNoLongerThoughSeveralBuildersHaveThem` plays the same uploads, and asks for 200.
+- The simulator's uploads now keep to the limit on unchecked bytes, as real ones do. The tests of `ingest/validation` pass that limit in, since admission now sets it.

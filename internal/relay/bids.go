@@ -182,7 +182,7 @@ func (r *Relay) newValidation() *validation.Pipeline {
 		_, voters := region(slot)
 		return voters
 	})
-	if r.simulator != nil {
+	if p.UntilBeaten = r.simulations.UntilBeaten; r.simulator != nil {
 		p.Simulate, p.Covers = r.simulate, r.covers
 	}
 	return p
@@ -207,7 +207,7 @@ func (r *Relay) validate(ctx context.Context, offer *ingest.Offer, job admission
 	reached("granted")
 	upload, work, err := r.validation.Run(ctx, validation.Job{
 		Validate: job, Offer: offer, Arrived: arrived, Received: func() { reached("received") },
-		Left:   func(bytes int) { r.driver.step(node.Left{Request: job.Request, Bytes: bytes}) },
+		Left:   func(bytes, kept int) { r.driver.step(node.Left{Request: job.Request, Bytes: bytes, Kept: kept}) },
 		Staged: func(upload replication.Upload) { r.driver.step(node.Staged{Request: job.Request, Upload: upload}) },
 		Pledged: func(upload replication.Upload) {
 			mayBeServed(upload.Bid)

@@ -130,4 +130,8 @@ A turn is too scarce to spend on a bid that has not been checked, and 30 s is to
 
 ## Since the controller
 
-[The onset of overload](../onset-of-overload.md) has the latest changes and what remains. The test is now `TestASlotSellsThoughOneBidFillsAnInterfaceForLong`.
+[The onset of overload](../onset-of-overload.md) has the next changes. The test is now `TestASlotSellsThoughOneBidFillsAnInterfaceForLong`.
+
+## Since the right of way
+
+[Heavy bids now go one at a time](../right-of-way.md), and that test passes. What remains is `TestTheBestBidIsSavedThoughEachTakesASecondToCarry`.

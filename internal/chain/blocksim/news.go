@@ -32,6 +32,11 @@ func (n *news) watch(ctx context.Context, block *Block) (_ context.Context, stop
 	}
 }
 
+// UntilBeaten returns a context that ends, with replication.Outbid as its cause, once a stored bid beats this one.
+func (q *Queue) UntilBeaten(ctx context.Context, bid *auction.Bid) (_ context.Context, stop func()) {
+	return q.news.watch(ctx, &Block{Bid: &auction.Bid{Key: bid.Key, Rank: bid.Rank}})
+}
+
 func (n *news) change(edit func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -144,6 +144,8 @@ func (a *Admission) Receive(from host.Route, m message.Message) {
 		}
 	case *message.Lull:
 		a.scheduler.onLull(m)
+	case *message.Way:
+		a.scheduler.onWay(from.Peer, m)
 	case *message.Grant:
 		a.onGrant(m)
 	case *message.Loan:

@@ -26,6 +26,8 @@ const (
 	// An upload is passed over if it reports no bytes for stall, or is unfinished after uploadHold. Only its
 	// builder says when it ends. Neither is less than the delay, since slow relays make slow uploads too.
 	stall, uploadHold = wantRefresh, 200 * time.Millisecond
+	// It still counts at its own relay while it brings a byte each flowingByte.
+	flowingByte = 400 * time.Nanosecond
 )
 
 // flight is one bid that a relay of the region is sending, or has been told that it may.
@@ -36,19 +38,24 @@ type flight struct {
 	id   auction.Hash
 	// reserved is set until the relay has said what it used its grant for, and uploading until no more bytes will follow.
 	reserved, uploading bool
-	bytes               int
+	// bytes have left, and kept will follow if the bid passes its checks.
+	bytes, kept int
+	// hadWay is set if it was granted the right of way.
+	hadWay bool
 	// delay is the longest that any of its receipts took, beyond the round trip.
 	receipts roster.Regions
 	delay    time.Duration
 
 	launchedAt, stallsAt, overdueAt, shippedAt, lostAt time.Duration
-	// A replaceable bid parks no other. It is proven once it is valid, which the bar does not show.
+	// A replaceable bid parks no other. A bid is proven once it is valid.
 	replaceable, proven bool
 	// It is passed once it or a better bid is stored.
 	refused, passed bool
 	// cutOff is set if most regions were silent meanwhile, so that its delay shows no queue.
 	cutOff bool
 }
+
+func (f *flight) size() int { return f.bytes + f.kept }
 
 func (f *flight) shipped() bool { return f.id != auction.Hash{} }
 
@@ -57,6 +64,7 @@ type flights struct {
 	*host.Host
 	gauge
 	room    room
+	scales  scales
 	watch   *watch
 	regions Liveness
 	// No replaceable bid stands in for another, so no region yields those. Each that launches them shares the network until its time here.
@@ -101,9 +109,7 @@ func (fs *flights) correct(from roster.RelayID, m *message.Sent) {
 		f = fs.launch(from, m.Key, m.Rank)
 	}
 	f.key, f.rank, f.reserved, f.bytes, f.stallsAt = m.Key, m.Rank, false, f.bytes+m.Bytes, fs.stallsAt()
-	if fs.onTheWire(f.bytes) > uploadHold {
-		fs.room.fill(fs.Now)
-	}
+	f.kept = m.Kept
 	f.replaceable = f.replaceable || m.Replaceable
 	if m.ID != (auction.Hash{}) && m.ID != f.id {
 		f.id, f.shippedAt = m.ID, fs.Now
@@ -124,6 +130,7 @@ func (fs *flights) held(write message.Write, region roster.Region) (arrived bool
 		if fs.arrived(f) {
 			fs.timeCopies(fs.Now, f.delay, f.bytes)
 			if !f.cutOff {
+				fs.weigh(f)
 				fs.room.note(fs.Now, f.delay, f.bytes)
 			}
 			arrived = true
@@ -134,7 +141,7 @@ func (fs *flights) held(write message.Write, region roster.Region) (arrived bool
 
 func (fs *flights) proved(valid *auction.Bid) {
 	for _, f := range fs.list {
-		f.proven = f.proven || valid.Replaceable() && f.rank == valid.Rank
+		f.proven = f.proven || f.rank == valid.Rank
 	}
 }
 
@@ -239,14 +246,14 @@ func (fs *flights) next(of []*flight) (at, hastened time.Duration) {
 		switch {
 		case fs.Now < f.believedUntil(): // its size is known only at its end
 			gap = min(max(gap, foreseen.gap(max(fs.usualBytes, unknownBytes))), f.believedUntil()-f.launchedAt)
-		case f.bytes == 0 && !f.shipped(): // it has cost the network nothing
+		case f.size() == 0 && !f.shipped(): // it has cost the network nothing
 			continue
 		case f.uploading || f.refused: // its builder could keep that up
 			gap = min(gap, f.overdueAt-f.launchedAt)
 		case fs.arrived(f):
 			gap = min(gap, (fs.upload() + latenessOf(f.delay, f.bytes)).gap(f.bytes))
 		}
-		gap = max(gap, min(fs.onTheWire(f.bytes), longestGap), fs.slowStart(f, of))
+		gap = max(gap, min(fs.onTheWire(f.bytes), longestGap))
 		at, hastened = max(at, f.launchedAt+gap), max(hastened, f.launchedAt+gap/haste)
 	}
 	return at, hastened
@@ -262,9 +269,19 @@ func (fs *flights) onTheWire(bytes int) time.Duration {
 // that has brought bytes counts though it stalls, since the cause may be a full interface.
 func (fs *flights) uploads(of []*flight) (n int) {
 	for _, f := range of {
-		if !fs.Due(f.believedUntil()) || f.uploading && f.bytes > 0 && !fs.Due(f.overdueAt) {
+		if !fs.Due(f.believedUntil()) || f.uploading && f.size() > 0 && !fs.Due(f.overdueAt) {
 			n++
 		}
 	}
 	return n
+}
+
+// isFull reports whether a relay's interface is what keeps its uploads slow. One that is passed over
+// still has its share of that, so more would slow them all until they timed out.
+func (fs *flights) isFull(relay roster.RelayID, among []*flight) bool {
+	flowing := 0
+	for _, f := range among {
+		flowing += oneIf(f.from == relay && f.uploading && f.size() > 0 && !fs.Due(min(f.stallsAt+uploadHold, f.launchedAt+uploadHold+time.Duration(f.size())*flowingByte)))
+	}
+	return flowing > maxUploads
 }

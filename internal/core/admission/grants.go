@@ -64,7 +64,9 @@ func (a *Admission) advance(q *queue) {
 	silence := a.Now - q.unansweredSince
 	// A stranger waits for a grant, which alone tells a follower what strangers have stored elsewhere. So does a bid that may be underway.
 	if a.lent && best.account.class != stranger && !best.Standby || silence > schedulerSilence+a.Peers.Backlog() && a.Now >= q.nextUnasked {
-		q.nextUnasked = a.Now + probeAfter
+		if q.nextUnasked = a.Now + probeAfter; !a.lent {
+			a.pace.Light = 0 // nobody is there to give it the way
+		}
 		a.useGrant(best)
 		a.advance(q)
 		return

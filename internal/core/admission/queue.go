@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 )
@@ -53,6 +54,9 @@ type waiting struct {
 	// launched is set while the scheduler counts its bytes, which go to these holders.
 	launched bool
 	holders  placement.Placement
+	// pace came with its grant.
+	pace   message.Pace
+	intake intake
 	// staged is the bid, if they were sent it before its checks had ended. It may be pledged.
 	staged *auction.Bid
 	// unproven is set while it counts among its sender's staged bids.

@@ -50,6 +50,7 @@ type scheduler struct {
 	// inUse is set if a relay has reported to this scheduler since its last loan. One that has been replaced sees no flights, and must not go on lending.
 	inUse bool
 	race  race
+	way   way
 	// floors says how well each region is placed, by its latest launches.
 	floors [roster.MaxRegions]time.Duration
 }
@@ -87,7 +88,11 @@ func (s *scheduler) answer(to want, grant message.Grant) {
 }
 
 func (s *scheduler) pace() message.Pace {
-	return message.Pace{Gap: s.usualGap(), Crowded: s.Now < s.room.noneUntil, Backlog: s.Peers.Backlog()}
+	pace := message.Pace{Gap: s.usualGap(), Crowded: s.Now < s.room.noneUntil, Backlog: s.Peers.Backlog()}
+	if pace.Late = s.scarce(); !pace.Late {
+		pace.Light, pace.Untimed = s.light(), !s.scales.known(s.Now)
+	}
+	return pace
 }
 
 func (s *scheduler) unproven(builder auction.PublicKey) (bids int) {
@@ -100,7 +105,9 @@ func (s *scheduler) unproven(builder auction.PublicKey) (bids int) {
 }
 
 func (s *scheduler) onSent(from host.Route, m *message.Sent) {
-	s.correct(from.Peer, m)
+	if s.correct(from.Peer, m); m.Heavy {
+		s.noteHeavy()
+	}
 	if m.Starts() && !m.Replaceable {
 		s.climb(m.Key, &m.Rank)
 	}
@@ -126,18 +133,29 @@ func (s *scheduler) grant() {
 		return s.Now-w.at > wantLife || s.bar(w.Key).Beats(&w.Rank) || !w.Replaceable && s.underway(w.Key, &w.Rank)
 	})
 	s.forget()
+	word := message.Way{Holds: s.holds(s.list)}
 	next, _ := s.next(s.list)
-	calm := s.uploads(s.list) == 0 && len(s.wants) == 0 && s.reached(max(next, s.betEnds()))
-	s.lend(calm)
-	if s.grantAmong(s.wants, s.list) {
-		return
-	}
+	s.lend(s.uploads(s.list) == 0 && len(s.wants) == 0 && !s.scarce() && s.reached(max(next, s.betEnds())))
+	best, found := s.ready(s.wants, s.list)
 	// A stuck relay's bids hold back only those that are stuck.
-	if stuck := s.stuck(); len(stuck) > 0 {
-		s.grantAmong(
+	if stuck := s.stuck(); !found && len(stuck) > 0 {
+		best, found = s.ready(
 			slices.DeleteFunc(slices.Clone(s.wants), func(w want) bool { return slices.Contains(stuck, w.from.Peer) }),
 			slices.DeleteFunc(slices.Clone(s.list), func(f *flight) bool { return slices.Contains(stuck, f.from) }))
 	}
+	if found {
+		word.Ask, found = s.ask(&best)
+	}
+	if !found {
+		s.say(word)
+		return
+	}
+	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return w.Key == best.Key && w.from.Peer == best.from.Peer })
+	// Auctions are served in rotation.
+	slices.SortStableFunc(s.wants, func(a, b want) int { return oneIf(a.Key == best.Key) - oneIf(b.Key == best.Key) })
+	s.launch(best.from.Peer, best.Key, best.Rank).hadWay = s.scarce()
+	s.answer(best, message.Grant{Granted: true})
+	s.grant() // for the timer
 }
 
 func (s *scheduler) lend(open bool) {
@@ -152,32 +170,23 @@ func (s *scheduler) reached(at time.Duration) bool {
 	return s.Now >= at || s.Due(max(at, s.Now+time.Millisecond))
 }
 
-// grantAmong grants the best of some wants, if some flights leave room for it.
-func (s *scheduler) grantAmong(wants []want, inFlight []*flight) (granted bool) {
+// ready returns the best of some wants, if some flights leave room for it.
+func (s *scheduler) ready(wants []want, inFlight []*flight) (_ want, found bool) {
 	best, found := s.best(wants, inFlight)
-	if !found || s.uploads(inFlight) >= maxUploads {
-		return false
+	if !found || s.uploads(inFlight) >= maxUploads || s.holds(inFlight) {
+		return best, false
 	}
 	next, hastened := s.next(inFlight)
 	if next = max(next, s.yieldsUntil(&best)); best.last {
 		next = hastened
 	}
-	if !s.reached(next) {
-		return false
-	}
-	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return w.Key == best.Key && w.from.Peer == best.from.Peer })
-	// Auctions are served in rotation.
-	slices.SortStableFunc(s.wants, func(a, b want) int { return oneIf(a.Key == best.Key) - oneIf(b.Key == best.Key) })
-	s.launch(best.from.Peer, best.Key, best.Rank)
-	s.answer(best, message.Grant{Granted: true})
-	s.grant() // for the timer
-	return true
+	return best, s.reached(next)
 }
 
 // best returns the best bid of the auction whose turn it is. A bid waits for a better one's upload and verdict, but never for a worse one's.
 func (s *scheduler) best(wants []want, inFlight []*flight) (best want, found bool) {
 	for _, w := range wants {
-		if (!found || w.Key == best.Key && w.precedes(&best)) && !s.outranked(inFlight, w.Key, &w.Rank) && !s.awaitsVerdict(&w, inFlight) {
+		if (!found || w.Key == best.Key && w.precedes(&best)) && !s.outranked(inFlight, w.Key, &w.Rank) && !s.awaitsVerdict(&w, inFlight) && !s.isFull(w.from.Peer, inFlight) {
 			best, found = w, true
 		}
 	}

@@ -30,6 +30,8 @@ type Validate struct {
 	Launched bool
 	// Holders, if set, may be sent the payload's pieces as they arrive.
 	Holders placement.Placement
+	// Unchecked is how many bytes may go to them before the bid has passed any check, besides new blobs.
+	Unchecked int
 }
 
 // useGrant sends a contender on its way, and reports whether that was a launch.
@@ -44,14 +46,18 @@ func (a *Admission) useGrant(w *waiting) (launched bool) {
 		a.upload(w)
 		return false
 	}
-	a.lent, w.launched, w.staged, w.holders = false, true, nil, a.config.Replicator.Choose(w.Key.Slot)
+	a.lent, w.launched, w.pace, w.staged, w.holders = false, true, a.pace, nil, a.config.Replicator.Choose(w.Key.Slot)
 	a.tellScheduler(&message.Sent{Key: w.Key, Rank: w.Rank, Replaceable: w.Sequence != 0})
 	if a.launches.charge(a.Now, busyGap); a.launches.owed(a.Now) > busyFor {
 		a.Peers.Busy(a.Now)
 	}
-	if w.upload == nil {
+	switch {
+	case w.upload == nil:
 		a.upload(w)
-	} else {
+	case a.needsWay(w, w.upload.NewBytes):
+		a.tellScheduler(&message.Sent{Key: w.Key, Rank: w.Rank, Done: true, Returned: true, Heavy: true})
+		a.add(w.queue, w)
+	default:
 		a.replicate(w)
 	}
 	return true
@@ -91,7 +97,7 @@ func (a *Admission) upload(w *waiting) {
 	a.spend(w.account)
 	job := Validate{Request: w.Request, Launched: w.launched}
 	if a.config.Replicator.Striped(w.holders) {
-		job.Holders = w.holders
+		job.Holders, job.Unchecked = w.holders, unchecked(w.pace)
 	}
 	a.Emit(job)
 }
@@ -114,7 +120,7 @@ func (a *Admission) free(w *waiting, earned bool) {
 // Staged reports that a launched bid has passed its quick checks, and may be stored while the slow ones run.
 func (a *Admission) Staged(request host.RequestID, upload replication.Upload) {
 	w := a.uploading[request]
-	if w == nil || !w.launched {
+	if w == nil || !w.launched || w.staged == nil && a.needsWay(w, upload.NewBytes) {
 		return
 	}
 	upload.Bid = upload.Bid.Sequenced(w.Sequence)
@@ -157,12 +163,13 @@ func (a *Admission) Validated(request host.RequestID, upload replication.Upload,
 		}
 	}
 	q := a.queueFor(w.Key)
-	if q != nil && refusal == nil && w.launched && a.screen(&w.Offer) == nil && !a.isHeldBack(w) {
+	heavy := refusal == nil && w.staged == nil && a.needsWay(w, upload.NewBytes)
+	if q != nil && refusal == nil && w.launched && !heavy && a.screen(&w.Offer) == nil && !a.isHeldBack(w) {
 		a.replicate(w)
 		return
 	}
 	if w.launched {
-		a.tellScheduler(&message.Sent{Key: offered, Rank: w.Rank, Done: true, Returned: refusal != nil})
+		a.tellScheduler(&message.Sent{Key: offered, Rank: w.Rank, Done: true, Returned: refusal != nil || heavy, Heavy: heavy})
 	}
 	switch {
 	case q == nil && w.Key.Slot < a.config.Window.Oldest():
@@ -236,10 +243,11 @@ func (a *Admission) replicate(w *waiting) {
 	a.config.Replicator.Start(w.Request, *w.upload, w.holders)
 }
 
-// Left reports bytes of a bid that have gone to its holders while it is uploaded.
-func (a *Admission) Left(request host.RequestID, bytes int) {
+// Left reports bytes of a bid that have gone to its holders while it is uploaded, and all that are kept back.
+func (a *Admission) Left(request host.RequestID, bytes, kept int) {
 	if w := a.uploading[request]; w != nil {
-		a.tellScheduler(&message.Sent{Key: w.Key, Rank: w.Rank, Bytes: bytes})
+		w.intake.note(a.Now, w.uploadingSince, bytes, kept)
+		a.tellScheduler(&message.Sent{Key: w.Key, Rank: w.Rank, Bytes: bytes, Kept: kept})
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-var _ = kinds.Add(&Want{}, &Grant{}, &Loan{}, &Sent{}, &Lull{})
+var _ = kinds.Add(&Want{}, &Grant{}, &Loan{}, &Sent{}, &Lull{}, &Way{})
 
 // Want tells the region's scheduler of the best bid waiting at the sender.
 type Want struct {
@@ -45,6 +45,11 @@ type Pace struct {
 	Gap time.Duration
 	// Crowded says that bids have lately queued, so that each should go to no more regions than it needs.
 	Crowded bool
+	// A bid of over Light bytes needs the right of way. Light is zero if it has that, and only the stated rate's if the network is Untimed.
+	Light   int
+	Untimed bool
+	// Late says that copies queue, so that a header would wait long for a bid that had won before it was stored.
+	Late bool
 	// Backlog is the scheduler's. A follower hears of too few launches to have its own.
 	Backlog time.Duration
 }
@@ -62,11 +67,31 @@ type Sent struct {
 	// ID is zero until the whole payload is known.
 	ID    auction.Hash
 	Bytes int
+	// Kept is how many in all have been uploaded, and wait for the bid's checks.
+	Kept int
 	// Done says that no more bytes will follow, and Returned that nothing will come of the grant.
 	Done, Returned bool
+	// Heavy says that it has turned out to need the right of way.
+	Heavy bool
 	// Replaceable is set in the first for a bid that is not firm.
 	Replaceable bool
 }
 
 // Starts reports whether this is the first that is said of a bid.
-func (m *Sent) Starts() bool { return m.Bytes == 0 && !m.Done && !m.Returned }
+func (m *Sent) Starts() bool { return m.Bytes+m.Kept == 0 && !m.Done && !m.Returned }
+
+// Way is a scheduler's word to those of other regions, while the network has room for only one launch at a time.
+type Way struct {
+	Ask Ask
+	// Holds is set while one of its region's bids has the way, and Heavy if one has lately needed it.
+	Holds, Heavy bool
+	// Light, unless zero, is how many bytes the sender has found that a bid may have without it.
+	Light int
+}
+
+// Ask is the bid with which a region asks for the way. Urgent is as in a Want.
+type Ask struct {
+	Key    auction.Key
+	Rank   auction.Rank
+	Urgent bool
+}

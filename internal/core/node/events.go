@@ -51,7 +51,7 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 	case Offer:
 		n.admission.Offer(admission.Offer(e))
 	case Left:
-		n.admission.Left(e.Request, e.Bytes)
+		n.admission.Left(e.Request, e.Bytes, e.Kept)
 	case Staged:
 		e.Upload.Bid = n.delivery.Mark(e.Upload.Bid)
 		n.staged(e)
@@ -145,6 +145,8 @@ func (e Offer) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Key.S
 type Left struct {
 	Request host.RequestID
 	Bytes   int
+	// Kept in all have been uploaded, and may not leave yet.
+	Kept int
 }
 
 // Shipped says how many bytes a metered SendPayload sent.

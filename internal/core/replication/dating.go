@@ -84,6 +84,9 @@ func (r *Replicator) date(f *facts, holders placement.Placement) message.Date {
 	if !r.counts(message.Write{Slot: f.slot, Staged: l.staged}) {
 		wait = max(wait, floor+r.slack(0))
 	}
+	if r.pace.Late { // its date counts on no receipt that has yet to come, so it is echoed only once it is stored
+		to = roster.Regions(0).With(r.Self.Region)
+	}
 	return r.stamps.Date(to, wait)
 }
 

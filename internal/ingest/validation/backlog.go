@@ -15,8 +15,8 @@ import (
 const (
 	// behindAfter is more than a relay with CPU to spare takes over a full block's blobs.
 	behindAfter = 400 * time.Millisecond
-	// One that took swampedAfter over a blob takes none ahead of its bid for swampedFor, which outlasts the quiet between slots.
-	swampedAfter, swampedFor = 1500 * time.Millisecond, 30 * time.Second
+	// One whose checks have run for swampedAfter with no pause takes no blobs ahead for swampedFor, which outlasts the quiet between slots.
+	swampedAfter, swampedFor = behindAfter, 30 * time.Second
 	// lineLimit is as long as admission lets a bid wait for a grant.
 	lineLimit, linePoll = 3 * time.Second, 5 * time.Millisecond
 )
@@ -28,10 +28,11 @@ type backlog struct {
 	// inHand has the blobs that are being checked.
 	inHand map[auction.Hash]*blobInHand
 	// bids counts those that each of listed builders' bids has brought. More such bids than cores would bury the next best one.
-	bids         map[*ticket]int
-	cores        int
-	line         []*ticket
-	swampedUntil time.Time
+	bids  map[*ticket]int
+	cores int
+	line  []*ticket
+	// busySince is when it last had no blob in hand.
+	busySince, swampedUntil time.Time
 }
 
 type blobInHand struct {
@@ -82,6 +83,9 @@ func (b *backlog) hold(t *ticket, blobs []auction.Hash) (done func()) {
 	if counts {
 		b.bids[t]++
 	}
+	if len(b.inHand) == 0 {
+		b.busySince = time.Now()
+	}
 	for _, name := range blobs {
 		if b.inHand[name] == nil {
 			b.inHand[name] = &blobInHand{since: time.Now()}
@@ -102,7 +106,7 @@ func (b *backlog) hold(t *ticket, blobs []auction.Hash) (done func()) {
 				continue
 			}
 			delete(b.inHand, name)
-			if time.Since(blob.since) > swampedAfter {
+			if time.Since(b.busySince) > swampedAfter {
 				b.swampedUntil = time.Now().Add(swampedFor)
 			}
 		}

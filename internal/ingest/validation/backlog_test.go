@@ -52,7 +52,7 @@ func (w *world) launch(ctx context.Context, s ethtest.Submission) (time.Duration
 	}
 	job := Job{
 		Offer: &ingest.Offer{Trace: s.Trace, Authenticated: true, Fetch: fetch}, Arrived: time.Now(),
-		Received: func() {}, Left: func(int) {}, Staged: func(replication.Upload) {},
+		Received: func() {}, Left: func(int, int) {}, Staged: func(replication.Upload) {},
 	}
 	job.Launched, job.Holders = true, holders
 	_, _, err := w.Run(ctx, job)

@@ -15,12 +15,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload/delta"
 )
 
-const (
-	// reportBytes is how many bytes may leave before the region's scheduler is told.
-	reportBytes = 4 * courier.ChunkBytes
-	// uncheckedBytes is how many may leave, besides new blobs, before the bid has passed any check. Other bids queue behind them.
-	uncheckedBytes = 4 << 20
-)
+// reportBytes is how many bytes may come before the region's scheduler is told.
+const reportBytes = 4 * courier.ChunkBytes
 
 // cutThrough passes one upload's pieces on as they arrive. With no holders it does nothing.
 type cutThrough struct {
@@ -41,6 +37,8 @@ type cutThrough struct {
 
 	pending                             payload.Payload
 	pendingBytes, forwarded, unreported int
+	// kept are the bytes that may not leave yet, of which the scheduler has been told of keptTold.
+	kept, keptTold int
 }
 
 func (p *Pipeline) newCutThrough(job Job, fork eth.Fork, listed bool) *cutThrough {
@@ -96,7 +94,7 @@ func (c *cutThrough) take(piece payload.Piece) {
 	if c.pendingBytes >= courier.ChunkBytes {
 		c.flush()
 	}
-	if c.unreported >= reportBytes {
+	if c.unreported+c.kept-c.keptTold >= reportBytes {
 		c.report()
 	}
 }
@@ -126,9 +124,11 @@ func (c *cutThrough) takeBlob(piece payload.Piece) (taken bool) {
 }
 
 func (c *cutThrough) flush() {
-	if c.forwarded+c.pendingBytes <= uncheckedBytes {
-		c.Payloads.Use(func(carrier *courier.Courier) { c.left(carrier.Forward(c.slot, c.job.Holders, c.pending)) })
-	}
+	c.Payloads.Use(func(carrier *courier.Courier) {
+		left, kept := carrier.ForwardWithin(c.job.Unchecked-c.forwarded, c.slot, c.job.Holders, c.pending)
+		c.left(left)
+		c.kept += kept
+	})
 	c.pending, c.pendingBytes = c.pending[:0], 0
 }
 
@@ -137,9 +137,9 @@ func (c *cutThrough) left(bytes int) {
 }
 
 func (c *cutThrough) report() {
-	if c.unreported > 0 {
-		c.job.Left(c.unreported)
-		c.unreported = 0
+	if c.unreported > 0 || c.kept != c.keptTold {
+		c.job.Left(c.unreported, c.kept)
+		c.unreported, c.keptTold = 0, c.kept
 	}
 }
 
@@ -155,7 +155,9 @@ func (c *cutThrough) finish(whole payload.Payload) {
 		c.takeBlob(piece)
 	}
 	c.Payloads.Use(func(carrier *courier.Courier) {
-		c.left(carrier.ForwardWithin(uncheckedBytes-c.forwarded, c.slot, c.job.Holders, whole))
+		left, kept := carrier.ForwardWithin(c.job.Unchecked-c.forwarded, c.slot, c.job.Holders, whole)
+		c.left(left)
+		c.kept = kept
 	})
 	c.report()
 }

@@ -6,6 +6,7 @@ package validation
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -49,6 +50,8 @@ type Pipeline struct {
 	Under     func(*eth.SignedTrace, *eth.Attributes) (eth.Registration, error)
 	// Simulate is nil if there is no simulator.
 	Simulate func(context.Context, blocksim.Block) error
+	// UntilBeaten, if set, returns a context that ends once a stored bid beats one. Its cause is the refusal.
+	UntilBeaten func(context.Context, *auction.Bid) (_ context.Context, stop func())
 	// Covers, if set, reports whether a bid is within collateral that its builder may use.
 	Covers func(*auction.Rank) bool
 
@@ -62,9 +65,9 @@ type Job struct {
 	Offer *ingest.Offer
 	// Arrived is when the bid was offered.
 	Arrived time.Time
-	// Left is told of bytes that have gone to the holders, Received is called when the last
+	// Left is told of bytes that have gone to the holders or are kept back, Received is called when the last
 	// byte is in, and Staged if the bid may be stored while its slow checks run.
-	Left     func(bytes int)
+	Left     func(bytes, kept int)
 	Received func()
 	Staged   func(replication.Upload)
 	// Pledged is called, after Staged or in its place, once only the simulation is left of a bid that may be served meanwhile.
@@ -147,7 +150,7 @@ func (p *Pipeline) run(ctx context.Context, job Job) (upload replication.Upload,
 		return upload, work, err
 	}
 	carried = ahead.code(carried)
-	checked, err := p.Blobs.await(ctx, &ticket{listed, trace.Slot, trace.Rank()}, unproven)
+	checked, err := p.awaitBlobsTurn(ctx, upload.Bid, listed, unproven)
 	if err != nil {
 		return upload, work, err
 	}
@@ -185,6 +188,19 @@ func (p *Pipeline) run(ctx context.Context, job Job) (upload replication.Upload,
 		err = p.pass(&upload, carried, staged, listed)
 	}
 	return upload, work, err
+}
+
+// awaitBlobsTurn gives up on a bid that is beaten meanwhile, which spares the cores its proofs and its builder a failure.
+func (p *Pipeline) awaitBlobsTurn(ctx context.Context, bid *auction.Bid, listed bool, unproven eth.NewBlobs) (done func(), err error) {
+	if p.UntilBeaten != nil && len(unproven) > 0 {
+		var stop func()
+		ctx, stop = p.UntilBeaten(ctx, bid)
+		defer stop()
+	}
+	if done, err = p.Blobs.await(ctx, &ticket{listed, bid.Key.Slot, bid.Rank}, unproven); err != nil && errors.Is(context.Cause(ctx), replication.Outbid) {
+		err = replication.Outbid
+	}
+	return done, err
 }
 
 // pass is the last step for a valid bid.

@@ -98,10 +98,10 @@ func (w *world) run(t *testing.T, s ethtest.Submission, beforeLastByte func()) (
 	}
 	job := Job{
 		Offer: &ingest.Offer{Trace: s.Trace, Sender: w.sender, Authenticated: true, Pessimistic: w.pessimistic, Fetch: fetch}, Received: func() {}, Arrived: time.Now().Add(-w.queued),
-		Left: func(bytes int) { w.left += bytes }, Staged: func(upload replication.Upload) { w.staged = append(w.staged, upload); w.onStaged() },
+		Left: func(bytes, _ int) { w.left += bytes }, Staged: func(upload replication.Upload) { w.staged = append(w.staged, upload); w.onStaged() },
 	}
 	if w.launched {
-		job.Launched, job.Holders = true, holders
+		job.Launched, job.Holders, job.Unchecked = true, holders, uncheckedBytes
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), cmp.Or(w.hangsUpAfter, time.Hour))
 	defer cancel()
@@ -147,3 +147,5 @@ func (p peers) Call(_ context.Context, to roster.RelayID, _ rpc.Method, _ []byte
 	p.mu.Unlock()
 	return codec.Marshal(new(struct{})), p.check(to)
 }
+
+const uncheckedBytes = 4 << 20

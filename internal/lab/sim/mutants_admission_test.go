@@ -8,3 +8,26 @@ var admissionMutants = []mutant{
 	{"a bid is placed by the root that it names", Truthful, "admission/screen.go", "offer.Key, offer.ParentRoot,", "offer.Key, auction.Hash{},"},
 	{"an upload that does not end is passed over", Fair, "admission/flights.go", "fs.stallsAt(), fs.Now+hold,", "fs.stallsAt(), fs.Now+lostAfter,"},
 }
+
+// pacingMutants cost time and break no promise, so admission's own tests must catch them.
+var pacingMutants = []mutant{
+	{"nothing is granted while a rival has the way", Available, "admission/way.go", "case said.Holds:", "case false:"},
+	{"the best ask gets the way", Available, "admission/way.go", "first = false", "first = true"},
+	{"an ask keeps its rank", Available, "admission/way.go", "ask.Key != w.Key || ask.Rank.Beats(&w.Rank) ||", "ask.Key != w.Key || ask.Rank != w.Rank ||"},
+	{"a silent region gives way", Available, "admission/way.go", "heardAt[rival]+wayLife", "heardAt[rival]+longestGap"},
+	{"an overdue launch gives way", Available, "admission/way.go", "s.Due(f.shippedAt+min(", "s.Due(f.shippedAt+longestFlight+min("},
+	{"a heavy bid waits for the way", Available, "admission/weight.go", "return pace.Light != 0 &&", "return pace.Light < 0 &&"},
+	{"a slow first upload is heavy", Available, "admission/weight.go", "pace.Untimed && bytes > fixedBytes", "pace.Untimed && bytes < 0"},
+	{"a straggler makes no bid heavy", Available, "admission/weight.go", "slices.Max(s.light[:])", "slices.Min(s.light[:])"},
+	{"a prompt launch ends an overload", Available, "admission/weight.go", "f.delay < usualReceipt &&", "f.delay < 0 &&"},
+	{"the gap goes by the median", Available, "admission/gauge.go", "g.upload() + sorted[1]", "g.upload() + sorted[2]"},
+	{"the quickest upload counts", Available, "admission/gauge.go", "slices.Min(g.uploads[:])", "slices.Max(g.uploads[:])"},
+	{"an overdue launch widens the gap", Available, "admission/flights.go", "*overduePercent/100", "*0"},
+	{"an untried size goes alone", Available, "admission/flights.go", "max(gap, fs.untried(fs.Now, f.bytes))", "max(gap, 0)"},
+	{"the backlog widens the gap", Available, "admission/flights.go", "fs.Peers.Backlog()-usualBacklog, max(", "0, max("},
+	{"a third upload waits", Available, "admission/scheduler.go", "s.uploads(inFlight) >= maxUploads", "false"},
+	{"a full relay takes no more uploads", Available, "admission/flights.go", "flowing > maxUploads", "flowing < 0"},
+	{"a stuck relay holds no other back", Available, "admission/scheduler.go", "!found && len(stuck) > 0", "!found && len(stuck) < 0"},
+	{"a region yields to a better-placed one", Available, "admission/scheduler.go", "max(next, s.yieldsUntil(&best))", "max(next, 0)"},
+	{"a lull hastens the last bid", Available, "admission/scheduler.go", "next = hastened", "next = max(next, hastened)"},
+}

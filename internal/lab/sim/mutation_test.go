@@ -274,7 +274,11 @@ func TestMutantsAreCaught(t *testing.T) {
 			running <- struct{}{}
 			defer func() { <-running }()
 			if slices.Contains(recordMutants, m) {
-				m.huntOnDisks(ctx, t)
+				m.huntInTests(ctx, t, "../../records/ledger", "../aging")
+				return
+			}
+			if slices.Contains(pacingMutants, m) {
+				m.huntInTests(ctx, t, "../../core/admission")
 				return
 			}
 			output, _ := m.hunt(ctx, t).Output()
@@ -299,10 +303,10 @@ func (m mutant) build(ctx context.Context, t *testing.T, command string, args ..
 	require.NoError(t, err, "%s", output)
 }
 
-// huntOnDisks requires that a test of the real ledger fails.
-func (m mutant) huntOnDisks(ctx context.Context, t *testing.T) {
+// huntInTests requires that a test of one of some packages fails.
+func (m mutant) huntInTests(ctx context.Context, t *testing.T, packages ...string) {
 	t.Helper()
-	for _, tests := range []string{"../../records/ledger", "../aging"} {
+	for _, tests := range packages {
 		program := filepath.Join(t.TempDir(), "tests")
 		m.build(ctx, t, "test", "-c", "-o", program, tests)
 		output, _ := exec.CommandContext(ctx, program, "-test.failfast").Output()

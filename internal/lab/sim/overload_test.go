@@ -96,7 +96,11 @@ func TestASlotSellsOnFullCoresOrInterfacesAndTheNextIsAsFastAsEver(t *testing.T)
 	t.Run("200 Mbit a second", func(t *testing.T) { assert.NoError(t, sellUnder(t, Shortage{Mbit: 200}, 2_000_000)) })
 }
 
-// Each region's first two launches leave before any can be timed, and at this size they are most of a slot's work.
 func TestASlotSellsThoughOneBidFillsAnInterfaceForLong(t *testing.T) {
-	knownbug.Expect(t, "S10", sellUnder(t, Shortage{Mbit: 200}, 4_000_000))
+	assert.NoError(t, sellUnder(t, Shortage{Mbit: 200}, 4_000_000))
+}
+
+// The interfaces are far slower than stated, and the last bid has to wait for another's second on them before it has its own.
+func TestTheBestBidIsSavedThoughEachTakesASecondToCarry(t *testing.T) {
+	knownbug.Expect(t, "S10", sellUnder(t, Shortage{Mbit: 200}, 9_000_000))
 }

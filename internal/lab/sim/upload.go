@@ -47,6 +47,8 @@ type upload struct {
 	unproven int
 	proved   func()
 	work     time.Duration
+	// kept is how many bytes wait for its checks.
+	kept int
 }
 
 func (p *process) upload(job admission.Validate, b *bid) {
@@ -108,6 +110,7 @@ func (u *upload) receive(rest payload.Payload) {
 				w.after(uploadLimit, func() { u.end(replication.Upload{}) })
 				return
 			}
+			u.kept = 0
 			u.passOn(u.withoutWithheld(u.sent))
 			u.check()
 		})
@@ -134,8 +137,10 @@ func (u *upload) passOn(pieces payload.Payload) {
 	for _, blob := range pieces {
 		bytes += u.prove(blob, u.job.Holders)
 	}
-	if bytes += u.carrier.Forward(u.bid.Key.Slot, u.job.Holders, pieces); bytes > 0 {
-		u.step(node.Left{Request: u.job.Request, Bytes: bytes})
+	left, kept := u.carrier.ForwardWithin(u.job.Unchecked, u.bid.Key.Slot, u.job.Holders, pieces)
+	u.job.Unchecked, u.kept = u.job.Unchecked-left, u.kept+kept
+	if bytes += left; bytes+kept > 0 {
+		u.step(node.Left{Request: u.job.Request, Bytes: bytes, Kept: u.kept})
 	}
 }
 

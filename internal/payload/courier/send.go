@@ -24,18 +24,19 @@ const (
 // Forward sends a placement the pieces that it lacks, ahead of the Send that will complete their
 // payload. It leaves a small remainder to that, and returns the bytes that left.
 func (c *Courier) Forward(slot auction.Slot, to placement.Placement, pieces payload.Payload) (bytes int) {
-	return c.ForwardWithin(math.MaxInt, slot, to, pieces)
+	bytes, _ = c.ForwardWithin(math.MaxInt, slot, to, pieces)
+	return bytes
 }
 
-// ForwardWithin is Forward, but sends nothing if the placement lacks more than so many bytes.
-func (c *Courier) ForwardWithin(room int, slot auction.Slot, to placement.Placement, pieces payload.Payload) (bytes int) {
+// ForwardWithin is Forward, but keeps all back if the placement lacks more than so many bytes.
+func (c *Courier) ForwardWithin(room int, slot auction.Slot, to placement.Placement, pieces payload.Payload) (left, kept int) {
 	defer c.trim()
 	head := Message{Slot: slot, Urgency: transport.Normal}
 	lacking := c.lacking(head, to.Without(c.self).Relays(), pieces)
 	if lacking.Size() > room {
-		return 0
+		return 0, lacking.Size()
 	}
-	return lacking.Size() - c.stripe(head, to, lacking, smallChunk).Size()
+	return lacking.Size() - c.stripe(head, to, lacking, smallChunk).Size(), 0
 }
 
 // ForwardThrough is Forward for one piece, which a chosen relay of the first region gets first and passes on.
