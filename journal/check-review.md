@@ -1093,4 +1093,5 @@ That reader's own changes await another. `ledger/sale_test.go` also demands each
 
 - `TestASlotSellsThoughOneBidFillsAnInterfaceForLong` has lost its S10 mark, and must pass.
 - `TestSlowUploadsOfAnUntriedSizeHoldTheRegionLongerOnlyIfSeveralBuildersHaveThem` asked for a hold of 600 ms. `TestSlowUploadsHoldTheRegionNoLongerThoughSeveralBuildersHaveThem` plays the same uploads, and asks for 200.
+- `sellUnder` returns an unsold slot as its error, where it stopped the test. Every caller but S10's new test, which has 9 MB bids, demands that there is none.
 - The simulator's uploads now keep to the limit on unchecked bytes, as real ones do. The tests of `ingest/validation` pass that limit in, since admission now sets it.
