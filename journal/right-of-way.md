@@ -29,18 +29,29 @@ The simulator's `overload_test.go` does not tell relays their interfaces' rate. 
 | A launch is heavy once it is overdue, and lower uploads are recalled | 840–940 | 1,100 | 700–2,660 | 780–1,100 | 2,740–2,820 | No bid |
 | Heavy from 400 ms, by the quickest of three timings | 1,180–2,520 | 1,740 | 1,100–1,420 | 1,180–1,200 | 1,660 | 1,740–1,980 |
 | From 250 ms, likewise | 700–2,520 | 1,740 | 1,180 | 1,260 | 1,660 | 1,740–1,980 |
-| From 200 ms, by the quicker of two | 540–700 | 1,740 | 1,180 | 1,260 | 1,660 | 1,740–1,980 |
-| **As built,** but with late dates: from 300 ms, by the quicker of two | 540, and 2,520 on one seed | 1,580–1,740 | 1,180–1,260 | 1,240 | 1,660–1,740 | 1,820 |
+| **As built:** from 200 ms, by the quicker of two | 540–700 | 1,740 | 1,180 | 1,260 | 1,660 | 1,740–1,980 |
+| From 300 ms, likewise | 540, and 2,520 on one seed | 1,580–1,740 | 1,180–1,260 | 1,240 | 1,660–1,740 | 1,820 |
 
 Short cores and 2 MB bids got worse, since the first uploads are thrown away. With 8 MB the last bid is still refused, which is [S10](bugs/s10-collapse.md) now.
 
-`osprey` on the simulator's small machines is a mild overload, in which the rule costs more than it gains. Its p99 on seeds 1 to 3 chose the 300 ms.
+`osprey` on the simulator's small machines is a mild overload, in which the rule costs more than it gains. These are its p99 on seeds 1 to 3. A longer limit would suit it, but at 250 ms slow disks failed on 7 seeds of 12, and at 200 on none. With 200, the slot after slow disks took 140% as long on two of those.
 
 | Before | From 200 ms | From 300 ms | From 400 ms |
 |---|---|---|---|
 | 510, 784, 740 | 711, 1,155, 1,157 | 994, 815, 630 | 863, 844, 633 |
 
-RUNS
+These are single runs on four cores of a busy host. The later ones had the limit of 300 ms, and another seed.
+
+| `overload-` | Before | After |
+|---|---|---|
+| `200mbit` | Broke P1 and P4, and delivered in 2.2 s | Passed, for 94% of the best bids |
+| That, with `bulk_mbit` at 500 | Not run | Broke P4, with 1.3 s |
+| `100mbit` | Broke P5's 200 ms | Passed |
+| `cores` | Broke P5's 200 ms, and refused 2% | Broke it, with a p99 of 254 ms |
+| `blobs` | Broke P1 and P5 | Broke P1 in one slot |
+| `disks`, `simulator` | Passed, though the second was void | Passed. The first was run on an earlier form |
+
+For blobs, a bid that waits for its proofs is now answered as soon as it is beaten, and a relay whose checks run for 400 ms with no pause takes no blobs ahead. Neither was measured by itself.
 
 ## What failed
 

@@ -11,8 +11,6 @@ import (
 const (
 	// A bid is heavy if the network takes longer over its bytes than heavyAfter, which is more than the longest round trip.
 	heavyAfter = 200 * time.Millisecond
-	// A timing also has the launch's hops and syncs, and whatever else was in its way.
-	heavyIfTimed = heavyAfter * 3 / 2
 	// Something other than its size explains the delay of a bid that has under alwaysLight.
 	alwaysLight = int(heavyAfter / slowestByte)
 	// Until a large launch has been timed an upload stands for its copies, of which an interface may have to carry four.
@@ -59,7 +57,7 @@ func (fs *flights) weigh(f *flight) {
 		return
 	}
 	took := max(f.delay+min(f.shippedAt-f.launchedAt, f.delay), time.Millisecond)
-	light := int(min(time.Duration(fixedBytes+f.bytes)*heavyIfTimed/took-fixedBytes, math.MaxInt32))
+	light := int(min(time.Duration(fixedBytes+f.bytes)*heavyAfter/took-fixedBytes, math.MaxInt32))
 	if f.hadWay || !s.known(fs.Now) { // with the way, nothing else can have delayed it
 		s.set(fs.Now, light)
 	}
@@ -73,7 +71,7 @@ func (fs *flights) light() int {
 
 // carrying returns the longest that the network should take over some bytes.
 func (fs *flights) carrying(bytes int) time.Duration {
-	return time.Duration(bytes) * heavyIfTimed / time.Duration(fs.light())
+	return time.Duration(bytes) * heavyAfter / time.Duration(fs.light())
 }
 
 // unchecked returns how much of a bid may leave while it is uploaded. Every region may be sending as much at once, unless it has the way.
