@@ -46,10 +46,10 @@ These are single runs on four cores of a busy host. The later ones had the limit
 |---|---|---|
 | `200mbit` | Broke P1 and P4, and delivered in 2.2 s | Passed, for 94% of the best bids. A run with 200 ms broke P1, since one relay's best upload timed out |
 | That, with `bulk_mbit` at 500 | Not run | Broke P4, with 1.3 s |
-| `100mbit` | Broke P5's 200 ms | Passed |
+| `100mbit` | Broke P5's 200 ms | Passed once, and once broke P5 with 1.6% refused |
 | `cores` | Broke P5's 200 ms, and refused 2% | Broke it, with a p99 of 254 ms |
 | `blobs` | Broke P1 and P5 | Broke P1 in one slot |
-| `disks`, `simulator` | Passed, though the second was void | The second passed. The first passed once, and once broke P5 with 1.6% refused |
+| `disks`, `simulator` | Passed, though the second was void | Passed |
 
 For blobs, a bid that waits for its proofs is now answered as soon as it is beaten, and a relay whose checks run for 400 ms with no pause takes no blobs ahead. Neither was measured by itself.
 
