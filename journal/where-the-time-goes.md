@@ -136,3 +136,8 @@ In the third set, one run of v0.6.1 broke P5's 200 ms. In the fourth, 629834f8's
 ## The third question for separate machines
 
 Roles now go to the voters whose timers are least late. The simulator says that this helps on starved hosts, but its starvation is a model. Does it help on forty real machines, and what is last there now?
+
+## The fourth question for separate machines
+
+[Right of way](right-of-way.md) made `osprey` slower on the simulator's small machines. Does it on real ones? The build is run with and without it, alternately with v0.6.1.
+The same machines then have a run with real partitions, power losses and a destroyed machine, which one machine cannot give.
