@@ -52,7 +52,7 @@ They now [stop at a sale](flat-profile.md).
 | Option | Gain | Why not |
 |---|---|---|
 | No words in replies while no proposer is expected (`experiments/words/wordless-polls.patch`) | With the first form of the stop at a sale: 1,969 to 1,864 ms, in one pair | The first request then waits a round trip. In `TestOneWinnerWhereExchangesSayLittleOfTheTime` a date 150 ms old was forgotten meanwhile, and refused |
-| The codec by offsets, again | Decoding took 4.7% with it and without | The cost is allocation and cold memory, and not reflection |
+| The codec by offsets, again | Decoding took 4.7% with it and without | I took the cost for allocation and cold memory. [A third try](flat-profile.md) gained |
 | Rounds that do not hurry in a burst | 85 pulls a second in place of 105, in the simulator | A dead neighbour is noticed in 280 ms and not 175, by arithmetic. p99 was 235 against 224 |
 | Hurried polls of only those neighbours that have been silent | Not built | Two of six usually are, against three that are polled now |
 | A region's polls through a hub | Not built | One hub makes 32 messages a round in place of 61, but its death would make its region stale. Two make 64 |
