@@ -43,7 +43,7 @@ These changes alone, on 2e1bacef. The runs alternated on a 32-core AMD EPYC VM o
 
 **CPU fell by 10%, and the headline did not clearly move.** The first, cold runs took 3,154 ms, which was void, and 2,554.
 On a calm Intel VM, with the day's other changes, a voter took 1,503 and 1,508 ms. An idle one took 353 against 397, in one run under `perf`. So neither target is met.
-A lightly loaded run of 15 relays showed no gain. Nor did forty separate machines, where a voter took 3.1 to 3.2 s with the first four changes.
+A lightly loaded run of 15 relays showed no gain. Nor did forty separate machines, where a voter took 3.1 to 3.2 s with the first two changes.
 
 ## What failed
 
