@@ -34,7 +34,7 @@ type expected struct {
 func (t *Table) Expect(bid *auction.Bid, date message.Date) {
 	h := t.host
 	entry, member := h.Roster.Member(date.Entry)
-	if !member || bid.Key.Slot < t.window.Oldest() {
+	if !member || date.To>>h.Roster.Regions() != 0 || bid.Key.Slot < t.window.Oldest() {
 		return
 	}
 	e := expected{known: t.know(bid), date: date}
