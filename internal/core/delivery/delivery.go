@@ -134,7 +134,7 @@ func (d *Deliverer) Receive(from host.Route, m message.Message) {
 			d.Send(from, &message.Sending{Ref: m.Ref})
 		}
 	case *message.Sending:
-		d.onSending(m.Ref)
+		d.onSending(from.Peer, m.Ref)
 	case *message.Claim:
 		d.onClaim(from, m)
 	case *message.Claimed:

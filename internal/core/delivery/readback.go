@@ -34,7 +34,8 @@ type readBack struct {
 	nth    int
 	chosen *auction.Bid
 	fetch  fetch
-	// Until awaitUntil, a holder is sending and no other is asked.
+	// Until awaitUntil, or until gossip says that it is down, a holder is sending and no other is asked.
+	sender     roster.RelayID
 	awaitUntil time.Duration
 }
 
@@ -66,13 +67,14 @@ func (d *Deliverer) advanceReadBack(r *readBack) (finished bool) {
 	switch s := r.search; {
 	case r.fetch.bid != nil:
 		d.Emit(host.Answer{Request: r.request, Bid: r.fetch.bid})
-	case r.awaitUntil != 0 && !d.Due(r.awaitUntil):
+	case r.awaitUntil != 0 && !d.Due(r.awaitUntil) && d.Peers.Able(r.sender, message.Answers, d.Now):
+		d.WakeAt(d.Now + locateRetry)
 		return false
 	case d.heardAll(s) && len(s.bids) < max(r.nth, 1):
 		// Voters that have restarted are never sure of old slots, so a read-back takes
 		// their word. A proposer must not: it would give up its slot.
 		d.Refuse(r.request, unknownBid)
-	case d.Due(max(s.question.Asked.At, r.awaitUntil) + readBackLimit): // a holder that was waited for may be dead
+	case d.Due(max(s.question.Asked.At, r.awaitUntil) + readBackLimit): // a holder that was waited for may have failed
 		d.Refuse(r.request, r.whyLate())
 	default:
 		d.askVoters(s, s.denies)
@@ -86,11 +88,11 @@ func (d *Deliverer) advanceReadBack(r *readBack) (finished bool) {
 }
 
 // onSending waits for a holder that has taken a Fetch. Each further one would send the whole payload over the same link.
-func (d *Deliverer) onSending(ref auction.Ref) {
+func (d *Deliverer) onSending(holder roster.RelayID, ref auction.Ref) {
 	patience := sendPatience + time.Duration(len(d.readBacks))*payloadPatience
 	for _, r := range d.readBacks {
 		if r.chosen != nil && r.chosen.Ref() == ref {
-			r.awaitUntil = min(d.Now+patience, r.search.question.Asked.At+sendingLimit)
+			r.sender, r.awaitUntil = holder, min(d.Now+patience, r.search.question.Asked.At+sendingLimit)
 		}
 	}
 }

@@ -35,21 +35,36 @@ func TestNoPlaceIsGivenByRepliesThatMayLackBids(t *testing.T) {
 	}
 }
 
-func TestAReadBackAsksAnotherHolderIfTheOneThatIsSendingDies(t *testing.T) {
+// awaitAnotherHolder has a holder say that it is sending, and send nothing. It returns how long that was waited for.
+func awaitAnotherHolder(t *testing.T, readers int, staysUp bool) time.Duration {
+	b := newBench()
+	hear := func(holder message.Abilities) {
+		own := message.Presence{}
+		own.Voters[0] = holder
+		b.Peers.Heard(1, &message.State{Asked: b.Stamp(), Presence: []message.Presence{own}}, b.Now)
+	}
+	hear(message.Answers)
+	for range readers {
+		b.step(func() { b.ReadBack(1, key.Slot, auction.Hash{}, auction.PublicKey{}, 0) })
+	}
+	b.votersHold(message.Located{}, bidOf(1))
+	asked, start := len(sent[*message.Fetch](b)), b.Now
+	b.step(func() { b.Receive(host.Direct(0), &message.Sending{Ref: bidOf(1).Ref()}) })
+	for len(sent[*message.Fetch](b)) == asked && b.Tasks() > 0 {
+		b.runFor(100 * ms)
+		hear(map[bool]message.Abilities{true: message.Answers}[staysUp])
+	}
+	waited := b.Now - start
+	b.runFor(time.Second)
+	b.step(func() { b.ReceivePayload(host.Direct(3), &message.Fetched{ReadBack: true}, bidOf(1)) })
+	b.runFor(ms)
+	require.Equal(t, slices.Repeat([]host.Answer{{Request: 1, Bid: bidOf(1)}}, readers), emitted[host.Answer](b), "%d readers", readers)
+	return waited
+}
+
+func TestAReadBackAsksAnotherHolderIfTheOneThatIsSendingFails(t *testing.T) {
 	for _, readers := range []int{1, 5, maxReadBacks} {
-		b := newBench()
-		for range readers {
-			b.step(func() { b.ReadBack(1, key.Slot, auction.Hash{}, auction.PublicKey{}, 0) })
-		}
-		b.votersHold(message.Located{}, bidOf(1))
-		asked := len(sent[*message.Fetch](b))
-		b.step(func() { b.Receive(host.Direct(0), &message.Sending{Ref: bidOf(1).Ref()}) })
-		for len(sent[*message.Fetch](b)) == asked && b.Tasks() > 0 {
-			b.runFor(100 * ms)
-		}
-		b.runFor(time.Second)
-		b.step(func() { b.ReceivePayload(host.Direct(3), &message.Fetched{ReadBack: true}, bidOf(1)) })
-		b.runFor(ms)
-		require.Equal(t, slices.Repeat([]host.Answer{{Request: 1, Bid: bidOf(1)}}, readers), emitted[host.Answer](b), "%d readers", readers)
+		require.Greater(t, awaitAnotherHolder(t, readers, true), sendPatience, "its copy may be damaged")
+		require.Less(t, awaitAnotherHolder(t, readers, false), 500*ms, "it is dead")
 	}
 }

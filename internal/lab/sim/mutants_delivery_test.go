@@ -1,7 +1,7 @@
 package sim
 
 var deliveryMutants = []mutant{
-	{"a read-back waits for a holder that is sending", Available, "delivery/delivery.go", "d.onSending(m.Ref)", ""},
+	{"a read-back waits for a holder that is sending", Available, "delivery/delivery.go", "d.onSending(from.Peer, m.Ref)", ""},
 	{"a read-back allows for the others on its link", Available, "delivery/readback.go", " + time.Duration(len(d.readBacks))*payloadPatience", ""},
 	{"deadlines follow the length of slots", Delivered, "node/node.go", "h.Cadence = config.Cadence", ""},
 	{"a doubted block needs votes", Secret, "delivery/watch.go", " && (known.Supported || !known.Doubted)", ""},
