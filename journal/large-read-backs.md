@@ -22,5 +22,8 @@ Osprey on five relays, with 5 MB shared and 3 MB of access list, on four busy co
 
 The three later runs failed P5 on those cores, and two of them P4, while bids came and before any was read. So did an earlier run of the old build.
 
-**The wait used up the limit.** A tester (a model) saw that with five read-backs in hand it lasts the whole 3 s, so one whose holder died was refused with no other holder asked.
-The limit now counts from the wait's end. `TestAReadBackAsksAnotherHolderIfTheOneThatIsSendingDies` failed before. Such a read-back takes up to 13 s.
+**A holder that failed as it sent cost the read-back.** A tester (a model) saw that with five in hand the wait lasts the whole 3 s, so no other holder was asked.
+The limit now counts from the wait's end, and the wait ends once gossip says that the holder is down. One with a damaged copy is still waited for. The first change alone leaves a dead holder up to 10 s.
+
+On five running relays one was frozen as 32 readers fetched bids of 1 or 3 MB. Before, 5 of 259 read-backs at the others were refused or took over 4 s, in two of five runs. After, none of 204 did in four runs, and the slowest took 1.5 s.
+`TestAReadBackAsksAnotherHolderIfTheOneThatIsSendingFails` failed without each change. The simulator cannot show this, since a payload that has begun to leave outlives its sender there.
