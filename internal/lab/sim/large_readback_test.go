@@ -26,7 +26,7 @@ func TestManyReadersOfLargeBidsAllSucceed(t *testing.T) {
 		s.runFor(settleTime)
 		s.costs.packet = 8 * packetBytes * time.Microsecond / 600 // Mbit a second
 		s.costs.nearPacket = s.costs.packet
-		waiting := len(bids)
+		waiting, sentBefore := len(bids), len(s.notes)
 		for _, b := range bids {
 			s.readBack(b, b.Rank.Builder, s.follower(tokyo), func(a host.Answer) {
 				if waiting--; a.Refusal != nil {
@@ -37,6 +37,9 @@ func TestManyReadersOfLargeBidsAllSucceed(t *testing.T) {
 		start := s.now
 		if s.runFor(8 * time.Second); waiting > 0 {
 			s.violate(Available, "%d read-backs are unanswered after %v", waiting, s.now-start)
+		}
+		if sent := len(s.notes) - sentBefore; sent > len(bids)*3/2 {
+			s.violate(Available, "%d payloads were sent for %d read-backs", sent, len(bids))
 		}
 	})
 }
