@@ -1095,3 +1095,8 @@ That reader's own changes await another. `ledger/sale_test.go` also demands each
 - `TestSlowUploadsOfAnUntriedSizeHoldTheRegionLongerOnlyIfSeveralBuildersHaveThem` asked for a hold of 600 ms. `TestSlowUploadsHoldTheRegionNoLongerThoughSeveralBuildersHaveThem` plays the same uploads, and asks for 200.
 - `sellUnder` returns an unsold slot as its error, where it stopped the test. Every caller but S10's new test, which has 9 MB bids, demands that there is none.
 - The simulator's uploads now keep to the limit on unchecked bytes, as real ones do. The tests of `ingest/validation` pass that limit in, since admission now sets it.
+
+## Mutants after the redesigns (awaits a second reader)
+
+- "An upload that does not end is passed over" survived its story, whose upload now counts as stalled before the rule is needed. `TestAnUploadThatTricklesKeepsNoBetterBidOut` is that story with a builder that never stalls, and catches it. The old story stays.
+- "The second opinion starts with the first" did not compile. It still sends the request to nobody.

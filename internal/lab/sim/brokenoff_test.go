@@ -2,16 +2,27 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
 )
 
 func TestAnUploadThatBreaksOffKeepsNoBetterBidOut(t *testing.T) {
+	tellOfABrokenUpload(t, 0)
+}
+
+// Its bytes come too often for it to count as stalled.
+func TestAnUploadThatTricklesKeepsNoBetterBidOut(t *testing.T) {
+	tellOfABrokenUpload(t, 25*ms)
+}
+
+func tellOfABrokenUpload(t *testing.T, chunkEvery time.Duration) {
+	t.Helper()
 	tell(t, func(s story) {
 		key, entry := s.open(1), s.follower(usEast)
 		s.save(key, 1, usEast)
 		claim := s.newBid(key, 900, honestBuilders)
-		claim.flaw = brokenOff
+		claim.flaw, claim.chunkEvery = brokenOff, chunkEvery
 		for part := range uint32(130) {
 			claim.transactions = append(claim.transactions, traffic.Tx{ID: 1000 + part, Size: 65_000})
 		}

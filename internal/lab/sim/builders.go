@@ -35,6 +35,8 @@ type bid struct {
 	network   uint64
 	wholeBody bool
 	namesRoot bool
+	// chunkEvery is set if its builder is slower than its link.
+	chunkEvery time.Duration
 	// overpays is set if its block ends by paying more than it bids.
 	overpays bool
 	// staked is set if it pays the wallet, and fitsOneBranch if another branch's preferences would rule it out.

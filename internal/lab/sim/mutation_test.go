@@ -147,7 +147,7 @@ var stories = map[string]string{
 	"a withheld payload takes a node's own wrong root":         "TestAWrongRootHidesNoWithheldPayload",
 	"a reorg's depth is believed until the node gives headers": "TestANodeThatGivesNoHeadersIsBelievedOnHowDeepItsReorgWent",
 	"a doubt of a block needs no announcement":                 "TestARelayThatMissedAnAnnouncementStillBelievesItsReorgsDepth",
-	"an upload that does not end is passed over":               "TestAnUploadThatBreaksOffKeepsNoBetterBidOut",
+	"an upload that does not end is passed over":               "TestAnUploadThatTricklesKeepsNoBetterBidOut",
 	"a silent voter vouches for nothing":                       "TestADeadVotersWordKeepsNoParentOnSale",
 	"a voter that was not listening vouches for no payload":    "TestNothingIsServedOnAPayloadThatWasWithheldWhileEveryRelayWasDown",
 	"an answer about a payload ends with its node's next word": "TestNothingIsServedOnAConfirmedPayloadThatIsLeftOutInASecondGap",

@@ -96,7 +96,7 @@ func (u *upload) receive(rest payload.Payload) {
 	for ; count < len(rest) && size < courier.ChunkBytes; count++ {
 		size += len(rest[count].Data)
 	}
-	takes := max(transferTime(size), u.machine.packets.serve(w.now, time.Duration(size/packetBytes)*w.costs.nearPacket))
+	takes := max(transferTime(size), u.bid.chunkEvery, u.machine.packets.serve(w.now, time.Duration(size/packetBytes)*w.costs.nearPacket))
 	w.after(takes, func() {
 		u.run(func() {
 			u.work += transferTime(size)
