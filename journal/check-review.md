@@ -1030,18 +1030,22 @@ These await a second reader. No mutant was dropped, and no rule proved redundant
 - `TestASlotSellsOnFullCoresOrInterfacesAndTheNextIsAsFastAsEver` has lost its S10 mark, and `sellUnder` no longer folds `available` violations into its result. Limits, workloads and seeds are unchanged.
 - S10's mark is now on the new `TestASlotSellsThoughOneBidFillsAnInterfaceForLong`.
 
-## Awaiting a second reader: riskiest first
+## Riskiest first
 
 - `TestYieldHoldsCopiesBack` is deleted with the machine's `Yield`: audits no longer wait.
 - `TestABurstOfBidsStopsARefillWithinARoundTrip` had last copies, which must no longer stop. With the same sizes and limits it is now `TestABurstStopsTheCopiesOfBidsAtNoRiskWithinARoundTrip`.
 - Two tests of `repairer` that pause a refill of last copies to set their scene now call `MakeWay` in place of `Yield`.
 
-## Awaiting a second reader: many builders
+**Second reading (a model): as strict,** for all that the design still holds back. Last copies no longer yield to a burst, and `TestALastCopyWaitsForABlocksDelivery` covers what does stop them.
+
+## Many builders
 
 - `TestABuilderThatRaisesPastALimitKeepsItsBidAndSwellsNoPull` also counts the cuts in batches, where ceilings now are. Its limit is the same.
 - `TestARelayThatMissesACutServesNoDateThatItCovers` also loses `Batches`, in which cuts are now pushed.
 - `TestLanesMergeInAnyOrderAndReconcile` and `TestTheLanesOfManyBuildersDoNotTravelAsBulk` call renamed functions.
 - Four of the lanes' mutants point at where their rules now are. "A reply has the ceilings that its asker lacks" now empties the batches of them.
+
+**Second reading (a model): as strict.** The limits are the same, and the story of a missed cut loses more messages than it did.
 
 ## Two stories' set-up
 
@@ -1074,7 +1078,7 @@ That reader's own changes await another. `ledger/sale_test.go` also demands each
 - `TestAStagedBidIsRecordedThoughEveryMachineLosesPowerAsItIsPublished` drew its simulation from 200 to 400 ms, and asks for the bid at 400. A draw over about 290 is dated later than that, so it failed on 8 of 12 other pairs of seeds before any change. The simulation now takes 250 ms. No assertion changed.
 - `TestFixedSeeds` plays 20 more races besides all its seeds. It demands that every hurdle is drawn, and after this change its 12 races drew no "paused twice".
 
-## Awaiting a second reader: second opinions, read-backs and auctions that nobody heard
+## Second opinions, read-backs and auctions that nobody heard
 
 - `TestNoBlockIsSignedForOnOneSimulatorsWord` now demands that the flawed bid is not saved and that a lower one is sold. Its old demand, that a saved bid with one opinion is never signed, is `TestNoBlockIsSignedForThoughItWasSavedOnOneSimulatorsWord`, which has its four mutants.
 - `TestStakeIsSoldThoughOnlyOneRegionsSimulatorIsQuick` has lost its J4 mark, and also asks every 50 ms before the bid is saved. Two other stories of opinions gain a limit, for their mutants.
@@ -1082,6 +1086,10 @@ That reader's own changes await another. `ledger/sale_test.go` also demands each
 - `TestAHashIsNotCalledAbandonedBeforeAnotherParentIsAnnounced` has such nodes, or its relays would learn the attributes that it keeps from them. `TestNothingIsServedOnAPayloadThatWasWithheldWhileEveryRelayWasDown` runs with both kinds.
 - In `e2e`, `TestASimulatorThatOverlooksAFlawCostsNoStake` now demands that the invalid bid is refused and a lower one signed.
 - `TestAHolderSendsAReadBackAfterBidsAndASignedBlocksPayloadBeforeThem` expects a second effect for a read-back, which is `Sending`.
+
+**Second reading (a model): as strict, or stricter.** The story of one simulator's word now drops `available` violations before it asks for headers, so those answers are judged too.
+
+That reader changed one test, which awaits another: `TestManyReadersOfLargeBidsAllSucceed` also limits the payloads sent to one and a half for each read-back. Its mutant of patience had survived a longer limit on read-backs.
 
 ## Awaiting a second reader: sooner dates
 
