@@ -1107,4 +1107,5 @@ That reader changed one test, which awaits another: `TestManyReadersOfLargeBidsA
 ## Mutants after the redesigns (awaits a second reader)
 
 - "An upload that does not end is passed over" survived its story, whose upload now counts as stalled before the rule is needed. `TestAnUploadThatTricklesKeepsNoBetterBidOut` is that story with a builder that never stalls, and catches it. The old story stays.
+- "Recovery waits out old votes" survived, since its story left the restarted voters too little time to hear a quorum. `TestVotersThatForgotTheirVotesWaitThoughAQuorumVouchesAtOnce` ends their cuts 250 ms sooner, and catches it. The old story stays.
 - "The second opinion starts with the first" did not compile. It still sends the request to nobody.

@@ -247,7 +247,7 @@ var stories = map[string]string{
 	"forwarding ignores tips":                               "TestVotersOnAForkPassOnTheBidsOfTheParentThatTheyLeft",
 	"a held reply counts from no later than it was written": "TestAHeldReplyVouchesForNothingThatWasSavedAfterIt",
 	"a vote expires":                                        "TestForgottenVotesAcknowledgeNothing",
-	"recovery waits out old votes":                          "TestVotersThatForgotTheirVotesWaitUntilThoseExpire",
+	"recovery waits out old votes":                          "TestVotersThatForgotTheirVotesWaitThoughAQuorumVouchesAtOnce",
 
 	"a quorum's winner is served only while that keeps P2": "TestADatesWinnerIsNotServedOnceABetterBidIsDue",
 	"a date outranks a deadline only if freshness allows":  "TestADatesWinnerIsNotServedOnceABetterBidIsDue",

@@ -11,15 +11,21 @@ import (
 
 // Two regions vote for a bid and then forget it. A third votes much later, and falls silent.
 // Were the old votes counted, the bid would be acknowledged while four regions served without it.
-func TestForgottenVotesAcknowledgeNothing(t *testing.T) { forgetVotes(t, 1500*ms, false) }
+func TestForgottenVotesAcknowledgeNothing(t *testing.T) { forgetVotes(t, 500*ms, 1500*ms, false) }
 
 // Here the old votes still count, so the voters that have forgotten them must not be back yet.
-func TestVotersThatForgotTheirVotesWaitUntilThoseExpire(t *testing.T) { forgetVotes(t, 500*ms, true) }
+func TestVotersThatForgotTheirVotesWaitUntilThoseExpire(t *testing.T) {
+	forgetVotes(t, 500*ms, 500*ms, true)
+}
 
-func forgetVotes(t *testing.T, entryAway time.Duration, saved bool) {
+// Here they have ample time to hear a quorum first.
+func TestVotersThatForgotTheirVotesWaitThoughAQuorumVouchesAtOnce(t *testing.T) {
+	forgetVotes(t, 250*ms, 500*ms, true)
+}
+
+func forgetVotes(t *testing.T, deafFor, entryAway time.Duration, saved bool) {
 	t.Helper()
 	tell(t, func(s story) {
-		const deafFor = 500 * ms
 		key, entry := s.open(1), s.follower(usEast)
 		early, late := in(usEast, usWest), in(euWest)
 		s.runFor(100 * ms)
