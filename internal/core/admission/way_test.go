@@ -123,7 +123,7 @@ func TestSlowUploadsHoldTheRegionNoLongerThoughSeveralBuildersHaveThem(t *testin
 		}
 		return 140*ms + r.untilGranted(true)
 	}
-	assert.LessOrEqual(t, waits(1), uploadHold)
+	assert.Equal(t, 140*ms, waits(1), "a lone upload that has stalled is passed over at once")
 	assert.Equal(t, uploadHold, waits(1, 1))
 	assert.Equal(t, uploadHold, waits(1, 2))
 }

@@ -76,6 +76,8 @@ type request struct {
 	askedAt time.Duration
 	// chosen is the latest winner that it has been given, if it has no date.
 	chosen *auction.Bid
+	// proved is its date's winner, if that was proved before it was stored. A request waits for longer than words are kept.
+	proved *auction.Bid
 }
 
 // hasWaited reports whether a request's time is up, and otherwise arranges a tick for then.

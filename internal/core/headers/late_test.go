@@ -8,6 +8,8 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/register"
 )
 
 func TestARequestThatComesLateGetsNoOtherWinner(t *testing.T) {
@@ -40,4 +42,22 @@ func TestAnOldDateGetsNothingBelowAStoredBid(t *testing.T) {
 		require.Equal(t, low, bid)
 		require.Equal(t, want, refusal)
 	}
+}
+
+// With slow disks, the receipts of a bid that voters have echoed can come after their words have been dropped.
+func TestAProvedWinnerIsAwaitedForLongerThanItsWordsAreKept(t *testing.T) {
+	r := newRelay().at(start)
+	r.store(1, 0)
+	var echoes []register.Step
+	for wei, date := range []time.Duration{start - 10*ms, start + 20*ms} {
+		bid := &auction.Bid{ID: auction.Hash{byte(2 + wei)}, Key: key, Rank: auction.Rank{Value: auction.Wei(uint64(2 + wei))}}
+		r.gossip.Visibility.Expect(bid, message.Date{At: message.MilliOf(date), Entry: 1, To: 0b111})
+		echoes = append(echoes, register.Step{Bid: bid, VisibleAt: date})
+	}
+	r.Ask(1, dated(start))
+	for now := start + 30*ms; now <= start+380*ms; now += 70 * ms {
+		require.Empty(t, r.at(now).hearOf(1, now, echoes...).hearOf(2, now, echoes...).answers(), "at %v", now-start)
+	}
+	r.at(start+390*ms).gossip.Merge(echoes[0].Bid, echoes[0].VisibleAt, nil)
+	require.Equal(t, []host.Answer{{Request: 1, Bid: echoes[0].Bid}}, r.refresh().answers())
 }

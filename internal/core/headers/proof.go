@@ -50,11 +50,16 @@ type view struct {
 	notes     Notes
 	// record, if set, finds a bid that is no longer a step.
 	record func(auction.Hash) *window.Record
+	// proved, if set, is the winner that words which may since have been dropped proved for the date.
+	proved *auction.Bid
 }
 
 // winner returns the bid that every relay names for a date, or why this one cannot and what it expects.
 func (v view) winner(date time.Duration) (*auction.Bid, *auction.Refusal) {
 	bid, proved := v.words.Winner(v.key, message.MilliOf(date))
+	if !proved && v.proved != nil && v.proved.Key == v.key {
+		bid, proved = v.proved, true
+	}
 	if !proved {
 		if horizon := visibility.Horizon(v.networkTime); date < horizon {
 			if _, provedLater := v.words.Winner(v.key, message.MilliOf(horizon)); provedLater {
@@ -177,9 +182,11 @@ func (s *Server) nameWinner(r *request, key auction.Key, held *register.Register
 	h := s.host
 	var bid *auction.Bid
 	var refusal *auction.Refusal
-	v := view{key, held, s.window.Lanes(key), s.window.Unpledged(key), s.gossip.Visibility.Words(), h.Now, h.NetworkTime, freshUntil, h.Now - r.askedAt + r.Age, s.gossip.FreshAsOf, s.Notes, s.window.Record}
+	v := view{key, held, s.window.Lanes(key), s.window.Unpledged(key), s.gossip.Visibility.Words(), h.Now, h.NetworkTime, freshUntil, h.Now - r.askedAt + r.Age, s.gossip.FreshAsOf, s.Notes, s.window.Record, r.proved}
 	if r.Moment != nil {
-		bid, refusal = v.winner(*r.Moment)
+		if bid, refusal = v.winner(*r.Moment); refusal == unstored && r.proved == nil {
+			r.proved, _ = v.words.Winner(key, message.MilliOf(*r.Moment))
+		}
 	} else {
 		if !v.mayKeep(r.chosen) && s.awaits(r, r.chosen) == nil {
 			r.chosen = v.latest(r.Query)

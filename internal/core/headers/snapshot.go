@@ -109,7 +109,7 @@ func (s *Snapshot) Winner(q Query, now time.Duration) (bid *auction.Bid, answere
 	for i := range s.auctions {
 		if a := &s.auctions[i]; a.key.Bare() == q.Key.Bare() && s.open(a, now) && (a.deliverable || !q.ToSign) && a.answers(q) {
 			var refusal *auction.Refusal
-			if v := (view{a.key, &a.register, a.lanes, a.unpledged, s.words, now, networkTime, a.freshUntil, 0, nil, nil, nil}); q.Moment == nil {
+			if v := (view{a.key, &a.register, a.lanes, a.unpledged, s.words, now, networkTime, a.freshUntil, 0, nil, nil, nil, nil}); q.Moment == nil {
 				bid = v.latest(q)
 			} else {
 				bid, refusal = v.winner(*q.Moment)

@@ -33,7 +33,8 @@ const (
 // plan is what the links call for, among the regions that can be part of a quorum.
 type plan struct {
 	until time.Duration
-	live  roster.Regions
+	// slow are the live regions that can hold a bid only with a slow disk.
+	live, slow roster.Regions
 	// listeners count on this region's words, and it counts on those of speakers.
 	listeners, speakers roster.Regions
 	// lead is the one that this region uses. pad is wordPad, or less over short links.
@@ -76,6 +77,9 @@ func (t *Table) makePlan() plan {
 	p.pad = min(wordPad, slices.Max(farthest[:]))
 	cuts := slices.ContainsFunc(t.window.Auctions(), func(a *window.Auction) bool { return a.Lanes().Any() })
 	for region := range p.live.All {
+		if t.hasHolders(region, message.Holds) && !t.hasHolders(region, message.Holds|message.PromptDisk) {
+			p.slow = p.slow.With(region)
+		}
 		margin := min(max(h.Peers.Jitter(region), hop), maxJitter, 4*p.pad)
 		p.ways[region], p.leads[region] = h.Peers.OneWay(h.Self.Region, region)+margin, min(farthest[region]+p.pad, longestLead)
 		// No cut is stamped further ahead than the longest lead, however long its way. It must still come before its moment is spoken for.
@@ -87,6 +91,11 @@ func (t *Table) makePlan() plan {
 	}
 	p.lead = min(p.leads[h.Self.Region], 2*h.Peers.Reach(h.Now)) // one that hears nobody has no use for a lead
 	return p
+}
+
+func (t *Table) hasHolders(region roster.Region, able message.Abilities) bool {
+	h := t.host
+	return len(h.Peers.AbleVoters(region, 0, able, h.Now)) >= h.Roster.Copies(region)
 }
 
 // leadAt returns how much of a lead is used at a network time. Words move on only at the beats at which they

@@ -80,6 +80,10 @@ func (t *Table) isBacked(e expected) bool {
 	if e.bid.Pledged { // voters may refuse to hold it, and no further copy would then get it stored
 		return false
 	}
+	// After one region's loss it would need a slow disk, and be stored later than a request waits.
+	if p := t.planned(); p.slow != 0 && (p.live&^p.slow).Len() <= h.Roster.Majority() {
+		return false
+	}
 	entry := h.Roster.RegionOf(e.date.Entry)
 	return e.told && (e.held.Has(h.Self.Region) || e.held.Without(entry) != 0) && !t.unreliable.Has(entry) && t.makeMost(e.held|e.date.To&^t.Silent())
 }

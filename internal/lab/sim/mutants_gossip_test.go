@@ -87,6 +87,7 @@ var gossipMutants = []mutant{
 	{"a word waits for a region that has missed a beat", Available, "visibility/doubt.go", "-late, -overdue", "-0*late, -overdue"},
 	{"a slow disk does not excuse finishing what a loss has stranded", Available, "replication/finish.go", " && !stranded.Lost", ""},
 	{"a pledge is echoed only once it is stored", Available, "visibility/expected.go", "if e.bid.Pledged {", "if false {"},
+	{"no bid is backed while slow disks leave no region to spare", Available, "visibility/expected.go", "p.slow != 0 &&", "false &&"},
 	{"the echo of a bid that is never stored falls", Available, "visibility/expected.go", "return t.now() < e.date.At+lapse", "return true"},
 	{"no top bid is shown before it wins", Agreed, "headers/headers.go", " || s.mayWinOnlyLater(a, winner, last)", ""},
 	{"holders finish a bid that has been echoed", Available, "replication/replication.go", "r.finishStranded()", ""},

@@ -47,6 +47,7 @@ var stories = map[string]string{
 	"the runner-up never stands in for a winner that is not stored":  "TestARelayThatLacksTheWinnersReceiptsWaitsForThem",
 	"a bid is echoed only once it has left its region":               "TestABidThatNeverLeavesItsRelayCostsNoDate",
 	"a word waits for a region that has missed a beat":               "TestFewDatesAreRefusedWhenTwoRegionsOfFiveAreCutOff",
+	"no bid is backed while slow disks leave no region to spare":     "TestARegionsLossCostsFewDatesThoughTwoOthersHaveSlowDisks",
 	"a slow disk does not excuse finishing what a loss has stranded": "TestARegionsLossCostsNoDateThoughDisksHaveLatelyBeenSlow",
 	"a pledge is echoed only once it is stored":                      "TestABareQuorumRefusesNoDateForAPledgeThatOneRegionWillNotHold",
 	"no top bid is shown before it wins":                             "TestNoTopBidIsShownBeforeADatedRequestWouldGetIt",

@@ -252,3 +252,31 @@ func TestADateAllowsForItsLinksJitter(t *testing.T) {
 	}
 	s.demandAnswers(got)
 }
+
+// Each bid then needs a slow disk, and would be stored too long after its date for a request to wait.
+func TestARegionsLossCostsFewDatesThoughTwoOthersHaveSlowDisks(t *testing.T) {
+	t.Parallel()
+	for name, r := range map[string][3]roster.Region{"us-west": {usWest, usEast, euWest}, "eu-west": {euWest, usEast, euNorth}, "tokyo": {tokyo, euWest, euNorth}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, key := nearSlot(t, 0, 100)
+			for _, voter := range s.list(in(r[1], r[2])) {
+				voter.disk.syncTime = 250 * ms
+			}
+			struck, got := only(), &tally{}
+			s.bidInTurn(key, 10_000, 25*ms, 1200*ms)
+			s.after(600*ms, func() {
+				struck = in(r[0])
+				s.killAll(struck)
+			})
+			s.runFor(600 * ms)
+			s.askFor(700*ms, key, &struck, got)
+			s.runFor(1700 * ms)
+			// The few that are left are for bids that were echoed before the loss showed (R13).
+			if t.Log(got); got.split > 0 || got.refused+got.slow > len(got.waits)/20 {
+				s.violate(Available, "%v", got)
+			}
+			s.demandNoViolation()
+		})
+	}
+}
