@@ -1067,16 +1067,20 @@ The third is as strict on a chain with one builder. With two, the load no longer
 
 That reader's own changes await another. `ledger/sale_test.go` also demands each part's name. `ledger/sold_test.go` stores its bid, and also asks `ConfirmBid`. `TestEveryRelayKnowsWhichMemberDidWhat` also demands the listing's limit.
 
-## A pause is no queue (awaits a second reader)
+## A pause is no queue
 
 `TestAStallOnAQuietPathDoesNotCutItToTheLittleThatWasSent` now has two late reports, 25 ms apart, since one alone no longer cuts the rate. Its assertion is the same.
 
-## Awaiting a second reader: two sources
+**Second reading (a model): as strict.** It still fails if delivery is timed over idle gaps. But its cut comes of loss, and no test of a path noticed when a standing queue cut nothing. `TestAQueueThatStandsCutsTheRateThoughNothingIsLost` now does.
+
+## Two sources
 
 - `TestAStepThatOneVoterHasReachesItsRegionAtOnceAndThenStops` expects a push from each of a follower's two sources, where it had one.
 - `TestFollowerOfADeadFollowerSearchesAtEveryPoll` is now `TestFollowerOfDeadHubsSearchesAtEveryPoll`. It silences all of the follower's sources, and has the same limit.
 - `TestAStagedBidIsRecordedThoughEveryMachineLosesPowerAsItIsPublished` drew its simulation from 200 to 400 ms, and asks for the bid at 400. A draw over about 290 is dated later than that, so it failed on 8 of 12 other pairs of seeds before any change. The simulation now takes 250 ms. No assertion changed.
 - `TestFixedSeeds` plays 20 more races besides all its seeds. It demands that every hurdle is drawn, and after this change its 12 races drew no "paused twice".
+
+**Second reading (a model): as strict.** The test of dead hubs fails without the eager search. The staged bid's story still demands that no disk has the bid and that its value is stated, though for one length of simulation. `TestFixedSeeds` only gained runs.
 
 ## Second opinions, read-backs and auctions that nobody heard
 
@@ -1091,18 +1095,22 @@ That reader's own changes await another. `ledger/sale_test.go` also demands each
 
 That reader changed one test, which awaits another: `TestManyReadersOfLargeBidsAllSucceed` also limits the payloads sent to one and a half for each read-back. Its mutant of patience had survived a longer limit on read-backs.
 
-## Awaiting a second reader: sooner dates
+## Sooner dates
 
 - `TestADateLeavesTimeForItsNewsToOutrunEveryWord` wanted a date beyond a word and a link, at one instant. It now wants exactly the first moment that is open when the news comes, at each millisecond of a beat.
 - `TestADatesSlackFollowsHowLongCopiesTake` needs five slow launches where it needed three, since the slack now covers a quarter of the copies.
 - The mutant "a standby waits for no lost region" follows a renamed call.
 
-## The right of way (awaits a second reader)
+**Second reading (a model): as strict.** The first fails for a notice that is 1 ms shorter, and the second for the old half.
+
+## The right of way
 
 - `TestASlotSellsThoughOneBidFillsAnInterfaceForLong` has lost its S10 mark, and must pass.
 - `TestSlowUploadsOfAnUntriedSizeHoldTheRegionLongerOnlyIfSeveralBuildersHaveThem` asked for a hold of 600 ms. `TestSlowUploadsHoldTheRegionNoLongerThoughSeveralBuildersHaveThem` plays the same uploads, and asks for 200.
 - `sellUnder` returns an unsold slot as its error, where it stopped the test. Every caller but S10's new test, which has 9 MB bids, demands that there is none.
 - The simulator's uploads now keep to the limit on unchecked bytes, as real ones do. The tests of `ingest/validation` pass that limit in, since admission now sets it.
+
+**Second reading (a model): as strict, but for one line.** The test of slow uploads allowed a lone one any hold up to 200 ms, where it had an exact figure. It has one again, which awaits another reader.
 
 ## Mutants after the redesigns (awaits a second reader)
 

@@ -110,3 +110,19 @@ Five of the eight runs were void, as the load ran late. Seed 4 is no fair pair: 
 With seed 3 one slot went unsold under each build, the eleventh. In it 17 and 23 best bids were never seen everywhere, where 1 and 6 had been. Three of the four new runs still broke P5's 200 ms.
 
 In the simulator, with 40 bursts of pledges and no starvation, a dated request's wait went from 1 / 23 ms to 5 / 26 at p90 / p99. With replaceable pledges it went from 1 / 22 to 14 / 30, and with a region cut off too, refusals went from 12 of 21,600 to 16.
+
+## A loss while two regions have slow disks
+
+A tester (a model) gave two regions' disks 250 ms a sync, and froze a third region in each of 12 bursts (`experiments/scenarios/slow-disks-and-a-loss.toml`, seed 1). That left a quorum, but every bid needed a slow disk.
+Voters still echoed each bid from its date, so requests waited 250 to 400 ms for its receipts. One that waited over 300 ms was refused even if they came, since the words that had proved its winner were dropped by then.
+
+| Of about 1,030 requests to relays that were up | Refused | Over 200 ms | In the simulator, of 3,360 |
+|---|---|---|---|
+| v0.6.1 | 0 | 0 | Not run |
+| Before, in two runs | 93; 62 | 112; 113 | Not run |
+| **A request keeps its proved winner** | 81 | 106 | 221 and 765 |
+| And once a region is silent, no echo counts on a slow one | 43 | 67 | 7 and 10 |
+| **Instead, no bid is backed while slow disks leave no region to spare,** in two runs | 20; 8 | 31; 49 | 16 and 1 |
+
+The first change alone is within the noise. The rule that was kept also covers the bids that are on their way at the loss. It costs time if a region dies just after every disk has stalled: the wait's p90 went from 46 to 125 ms in that story.
+What is left was not traced. One slot of those last two runs went unsold, and none of the others': its proposer asked the frozen relay first, and had 152 ms left for the rest.

@@ -162,3 +162,14 @@ func TestAPauseAtEitherEndIsNoQueue(t *testing.T) {
 	}
 	require.InEpsilon(t, testCeiling, p.rate(now, testCeiling), 0.01)
 }
+
+func TestAQueueThatStandsCutsTheRateThoughNothingIsLost(t *testing.T) {
+	p, now := newPath(true), time.Unix(1, 0)
+	var total tally
+	for _, late := range []int{0, 0, 150, 150, 150, 150} {
+		now = now.Add(reportDelay)
+		total.Sent, total.Received = total.Sent+50, total.Received+50
+		p.observe(total, time.Duration(70+late)*time.Millisecond, now, testCeiling)
+	}
+	require.InEpsilon(t, backOff*testCeiling, p.rate(now, testCeiling), 0.01)
+}
