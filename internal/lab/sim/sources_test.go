@@ -97,9 +97,9 @@ func TestACrowdLeavesABlockOnTheChainToItsVoters(t *testing.T) {
 	sh.gloasFrom, sh.slotDuration = 1, 6*time.Second
 	sh.regions[0].site, sh.regions[2].site = sh.regions[2].site, sh.regions[0].site // where feeds are farthest apart
 	s := crowdStory(t, sh)
-	for slot := range auction.Slot(4) {
+	for slot := range auction.Slot(16) {
 		sold := s.save(s.open(slot+1), 1, 1)
-		s.runUntil(s.slotStart(slot + 1))
+		s.runUntil(s.slotStart(slot+1) + time.Duration(max(slot, 3)-3)*9*ms) // at each point between two feeds
 		var trace strings.Builder
 		s.trace.Writer = &trace
 		signed := s.sign(sold)
