@@ -1117,4 +1117,5 @@ That reader changed one test, which awaits another: `TestManyReadersOfLargeBidsA
 - "An upload that does not end is passed over" survived its story, whose upload now counts as stalled before the rule is needed. `TestAnUploadThatTricklesKeepsNoBetterBidOut` is that story with a builder that never stalls, and catches it. The old story stays.
 - "Recovery waits out old votes" survived, since its story left the restarted voters too little time to hear a quorum. `TestVotersThatForgotTheirVotesWaitThoughAQuorumVouchesAtOnce` ends their cuts 250 ms sooner, and catches it. The old story stays.
 - "Followers hear of a claim at once" survived, since in the four slots of `TestACrowdLeavesABlockOnTheChainToItsVoters` a feed happened to bring the claim in time. The story now goes on for twelve more, each with its block 9 ms later.
+- "A quorum that corrects itself has backed no minority" had lost its story. 9d356674 cut seven tests off the end of `open_chain_test.go` and did not list them. They are back, unchanged.
 - "The second opinion starts with the first" did not compile. It still sends the request to nobody.

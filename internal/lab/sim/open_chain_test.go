@@ -175,3 +175,116 @@ func TestABidThatNamesItsRootIsOutbidAtOnce(t *testing.T) {
 		require.Same(t, replication.Outbid, b.refusal)
 	})
 }
+
+func TestARelayWhoseNodeHasStrayedServesTheQuorumsParent(t *testing.T) {
+	var breach error
+	tell(t, func(s story) {
+		key, r := s.open(1), s.follower(tokyo)
+		s.save(key, 5, usEast)
+		s.announce(s.newKey(1), only(r))
+		s.runFor(2 * time.Second)
+		if refusal := s.header(r, key).Refusal; refusal != nil {
+			breach = refusal
+		}
+	})
+	knownbug.Expect(t, "C13", breach)
+}
+
+func TestAnAuctionOnAGloasPayloadOutlastsAnOutageOfEveryRelay(t *testing.T) {
+	tell(t, func(s story) {
+		full, _ := s.openInGloas()
+		s.reorg(full)
+		b := s.save(full, 9, usEast)
+		stopping(crash).strike(s.world, everyone, 120*ms)
+		s.runFor(1500 * ms)
+		s.allServe(b)
+	})
+}
+
+func TestAnAuctionOnAGloasPayloadOutlastsAGapInEachStreamInTurn(t *testing.T) {
+	tell(t, func(s story) {
+		full, _ := s.openInGloas()
+		s.reorg(full)
+		b := s.save(full, 9, usEast)
+		for region := range s.roster.Regions() {
+			toEach((*world).breakStream)(s.world, in(region), 100*ms)
+			s.runFor(150 * ms)
+		}
+		s.runFor(staleLimit)
+		s.allServe(b)
+	})
+}
+
+// A node announces each slot without the payload until that comes.
+func TestAGloasPayloadThatCameInAGapIsServed(t *testing.T) {
+	tell(t, func(s story) {
+		full, empty := s.openInGloas()
+		s.reorg(empty)
+		s.runFor(50 * ms)
+		toEach((*world).breakStream)(s.world, in(usEast, usWest, euWest), 100*ms)
+		s.reorg(full)
+		s.runFor(staleLimit)
+		b := s.save(full, 9, usEast)
+		s.runFor(staleLimit)
+		s.allServe(b)
+	})
+}
+
+// Only a quorum can open an auction.
+func (s story) bidOnWhatALoneRelayHeard(restarts bool) (breach error) {
+	lone := s.voters(usEast)[0]
+	s.open(1)
+	s.runFor(staleLimit)
+	stopping(crash).strike(s.world, only(lone).others, s.slotStart(3)+500*ms-s.now)
+	s.runUntil(s.slotStart(3))
+	key := s.open(4)
+	if s.runFor(staleLimit); restarts {
+		s.stop(lone, crash, 50*ms)
+	}
+	s.runFor(700 * ms)
+	b := s.newBid(key, 5, 1)
+	s.offer(b, s.follower(tokyo))
+	if s.runFor(600 * ms); !b.acked() {
+		return b.refusal
+	}
+	return nil
+}
+
+func TestAnAuctionThatOnlyALoneRelayHeardOutlastsItsRestart(t *testing.T) {
+	tell(t, func(s story) { require.NoError(t, s.bidOnWhatALoneRelayHeard(true)) })
+}
+
+func TestAnAuctionThatOnlyALoneRelayHeardOpensWhenTheRestReturn(t *testing.T) {
+	tell(t, func(s story) { require.NoError(t, s.bidOnWhatALoneRelayHeard(false)) })
+}
+
+// The voters vote before they hear that they agree, and their nodes have corrected themselves by the time that they do.
+func TestASlotIsSoldAfterEveryNodeHasCorrectedItsAttributes(t *testing.T) {
+	near := threeVoters(0)
+	near.linkPercent = 1
+	tellOn(t, near, func(s story) {
+		s.open(1)
+		s.runUntil(s.slotStart(1) + time.Second)
+		right := s.newKey(2)
+		s.announce(right, only())
+		on := s.chain.on[right]
+		wrong := s.keyOn(2, right.Parent, parent{chainBlock: on.chainBlock, named: on.root, wrong: true})
+		for _, r := range s.relays {
+			r.turnTo(wrong)
+		}
+		high := s.newBid(wrong, 9, 1)
+		s.offer(high, s.voters(usEast)[0])
+		s.runWhile(func() bool { return !high.acked() && high.refusal == nil })
+		require.True(t, high.acked())
+		for _, r := range s.relays {
+			r.turnTo(right)
+		}
+		s.runFor(staleLimit)
+		valid := s.save(right, 5, usEast)
+		s.runFor(settleTime)
+		if refusal := s.header(s.follower(usWest), right).Refusal; refusal != nil {
+			s.violate(Available, "a proposer was refused after every node had corrected itself: %v", refusal)
+		}
+		s.allServe(valid)
+	})
+}
