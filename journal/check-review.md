@@ -1119,3 +1119,7 @@ That reader changed one test, which awaits another: `TestManyReadersOfLargeBidsA
 - "Followers hear of a claim at once" survived, since in the four slots of `TestACrowdLeavesABlockOnTheChainToItsVoters` a feed happened to bring the claim in time. The story now goes on for twelve more, each with its block 9 ms later.
 - "A quorum that corrects itself has backed no minority" had lost its story. 9d356674 cut seven tests off the end of `open_chain_test.go` and did not list them. They are back, unchanged.
 - "The second opinion starts with the first" did not compile. It still sends the request to nobody.
+
+## A fault that a restart used to lift (awaits a second reader)
+
+`TestAGloasBlockIsRecordedThoughNoDiskSyncsBeforeAllLosePower` relied on a restart to end its syncs of a minute, and failed once faults outlasted one. It now mends the disks after every relay has been killed. No limit or assertion changed.

@@ -5,11 +5,13 @@ A checker of its own read each devnet's history for two winners of a date, a hea
 
 | Run | Result |
 |---|---|
-| Earlier testers' `chaos`, on jittery and on lopsided links, that of pledges, and `turmoil-7` | Passed |
+| Earlier testers' `chaos`, on jittery and on lopsided links, that of pledges, and `turmoil-7` | Passed. The first and third passed again after the last fix |
 | `faults` for 45 slots and `disks` for 14, now that clock and disk faults outlast a restart | Passed |
 | `selling` for 30 slots, with only kills, restarts, clocks and disks | Sold all. Broke P5's 200 ms, mostly in a slot in which status requests took 169 ms |
 | Four runs of 17 slots with overlapping faults: firm, replaceable, staked and pledged bids | All broke P5's 200 ms. On full cores two also refused timely bids, one delivered a block in 1.2 s, and one left two slots unsold |
-| `overload-100mbit` | Passed |
+| The nine tests in `e2e` that inject such faults or play `faults-short` | One relied on a restart to mend its disks, and now mends them |
+| `overload-100mbit`, `slow-majority`, `slow-region` | Passed |
+| `overload-disks` | Broke no promise, but was void |
 | `overload-200mbit` | Refused one relay's best bid, as a region died (S10) |
 
 ## Against earlier builds
@@ -34,11 +36,13 @@ No dated request was answered wrongly. Waiting for a quorum's echo of such a bid
 ## A slow builder with large bids
 
 A listed builder in Tokyo bid 5% higher, with 3 MB of new bytes over a line of 100 Mbit/s. The other regions' bids had 20 KB.
-Those were acknowledged in 180 ms at the median in the first slot, and in 135 to 143 in the next five. Before the right of way they took 122 to 125, and with a fast line 122 to 126. So it costs the others about 18 ms, and does not hold the network.
+Those were acknowledged in 180 ms at the median in the first slot, and in 135 to 143 in the next five. Before the right of way they took 122 to 125, and with a fast line 122 to 126. So it costs the others about 18 ms.
+A builder whose bids are nearly always beaten costs more. With nine a slot of 2 MB at 60 Mbit/s, the others' medians were 163 to 190 ms in four slots, against 123 to 137 before, and their slowest took 696 against 256.
+That pair's other two slots were slow under both builds. A second pair had 148 to 193 against 126 to 132, and a fast line had 128 to 140.
+The cause is `needsWay`'s rule that a slow upload is heavy while the network is untimed: a build without it had 127 to 129. That rule is what catches the onset of S10, so it was left. It could count only for a bid that would still win.
 Tokyo's links capped at 15 Mbit/s slowed the others no more than before, in a noisy pair of runs.
 
 ## Not tried
 
-- A slow builder whose large bids are always beaten before they are stored, so that the network is never timed.
 - Why the 18 ms outlast the first slot.
 - Hubs, which need more followers than these cores could run, and `overload-cores`, `-blobs` and `-simulator`.
