@@ -1118,6 +1118,7 @@ That reader changed one test, which awaits another: `TestManyReadersOfLargeBidsA
 - "Recovery waits out old votes" survived, since its story left the restarted voters too little time to hear a quorum. `TestVotersThatForgotTheirVotesWaitThoughAQuorumVouchesAtOnce` ends their cuts 250 ms sooner, and catches it. The old story stays.
 - "Followers hear of a claim at once" survived, since in the four slots of `TestACrowdLeavesABlockOnTheChainToItsVoters` a feed happened to bring the claim in time. The story now goes on for twelve more, each with its block 9 ms later.
 - "A quorum that corrects itself has backed no minority" had lost its story. 9d356674 cut seven tests off the end of `open_chain_test.go` and did not list them. They are back, unchanged.
+- "A slow disk does not excuse finishing what a loss has stranded" survived 5993fa6e, after which its story echoes no bid early. `TestHoldersWhoseDisksHaveJustStalledFinishABidThatALossHasStranded` catches it, and the old story stays. Its timing was picked from 72 tries, as one in which the rule decides. With the rule in place, 40 of those had some dates refused. They were not traced, and each has stalled disks and a loss, as in R13.
 - "The second opinion starts with the first" did not compile. It still sends the request to nobody.
 
 ## A fault that a restart used to lift (awaits a second reader)

@@ -48,7 +48,7 @@ var stories = map[string]string{
 	"a bid is echoed only once it has left its region":               "TestABidThatNeverLeavesItsRelayCostsNoDate",
 	"a word waits for a region that has missed a beat":               "TestFewDatesAreRefusedWhenTwoRegionsOfFiveAreCutOff",
 	"no bid is backed while slow disks leave no region to spare":     "TestARegionsLossCostsFewDatesThoughTwoOthersHaveSlowDisks",
-	"a slow disk does not excuse finishing what a loss has stranded": "TestARegionsLossCostsNoDateThoughDisksHaveLatelyBeenSlow",
+	"a slow disk does not excuse finishing what a loss has stranded": "TestHoldersWhoseDisksHaveJustStalledFinishABidThatALossHasStranded",
 	"a pledge is echoed only once it is stored":                      "TestABareQuorumRefusesNoDateForAPledgeThatOneRegionWillNotHold",
 	"no top bid is shown before it wins":                             "TestNoTopBidIsShownBeforeADatedRequestWouldGetIt",
 	"holders finish a bid that has been echoed":                      "TestHoldersFinishABidWhoseEntryRelayHasDied",

@@ -178,6 +178,26 @@ func loseARegionAfterAStall(t *testing.T, bidding, lossAt time.Duration, entryDi
 	assert.LessOrEqual(t, got.slow, len(got.waits)/100)
 }
 
+// A short stall holds up some earlier copies, so the bid's holders count as slow only once it has been echoed.
+func TestHoldersWhoseDisksHaveJustStalledFinishABidThatALossHasStranded(t *testing.T) {
+	t.Parallel()
+	s, key := nearSlot(t, 0, 100)
+	for _, r := range s.list(in(usEast, euWest)) {
+		s.slowDisk(r, 50*ms)
+	}
+	for region := range s.roster.Regions() {
+		s.offer(s.risingBid(key, 10_000), s.follower(region))
+	}
+	s.runFor(110 * ms)
+	entry, got := s.follower(usEast), &tally{}
+	struck := group(func(r *relay) bool { return r == entry || in(usWest, tokyo)(r) })
+	s.offer(s.risingBid(key, 10_000), entry)
+	s.after(10*ms, func() { s.killAll(struck) })
+	s.askFor(400*ms, key, &struck, got)
+	s.runFor(1500 * ms)
+	s.demandAnswers(got)
+}
+
 // Two regions sync it, so it is echoed and wins some dates. Those are refused, and later ones get the bid that is stored.
 func TestTheEchoOfABidThatCannotBeStoredFalls(t *testing.T) {
 	t.Parallel()
