@@ -137,7 +137,57 @@ In the third set, one run of v0.6.1 broke P5's 200 ms. In the fourth, 629834f8's
 
 Roles now go to the voters whose timers are least late. The simulator says that this helps on starved hosts, but its starvation is a model. Does it help on forty real machines, and what is last there now?
 
+It helped. These ran alternately, on a pool where other tenants took about 17% of the CPU of a tenth of the machines, and half of one's. None had a violation.
+
+| p50 / p99 | c26767aa | 2e1bacef, before the grades | getHeader p99 |
+|---|---|---|---|
+| Seed 7401 | 207 / 301 | 226 / 323 | 31; 43 |
+| Seed 7402 | 222 / 345 | 245 / 407 | 51; 66 |
+
 ## The fourth question for separate machines
 
 [Right of way](right-of-way.md) made `osprey` slower on the simulator's small machines. Does it on real ones? The build is run with and without it, alternately with v0.6.1.
 The same machines then have a run with real partitions, power losses and a destroyed machine, which one machine cannot give.
+
+**This pool was far more starved,** with 37 to 54% taken from a tenth of the machines and 54 to 67% from one. No machine was replaced, no run is left out, and none had a violation.
+
+| p50 / p99 | 2e3207dc | a5faad5f, without right of way | v0.6.1 |
+|---|---|---|---|
+| Seed 7411 | 322 / 735 | 308 / 852 | 330 / 643 |
+| Seed 7412 | 295 / 696 | 228 / 362, in the least starved run | 323 / 1,090 |
+| Seed 7413 | 331 / 785 | 284 / 630 | 301 / 497 |
+| getHeader p99 | 118, 174, 109 | 199, 65, 167 | 186, 184, 110 |
+| A voter's CPU a slot, s | 2.9 to 3.1 | 3.1 to 3.2 | 3.4 to 3.5 |
+
+So on such hosts **this release is no faster than v0.6.1, and right of way may cost time:** the median was worse with it in all three pairs. The logs do not say when the way was needed, so that is not proved.
+The simulator with `--fast --tenants` gives 205–228 / 295–391 with it and 200–225 / 301–391 without, on seeds 1 to 4. On its small machines p99 is 697–1,026 with it and 386–816 without.
+Letting only bids of over 1.5 MB be heavy gave 737–845 there, and was not kept.
+
+| Stage, ms | c26767aa, seed 7402: typical | Slowest 1% | 2e3207dc, seed 7412: typical | Slowest 1% |
+|---|---|---|---|---|
+| Until the carrier is due | 17 | **79** | 45 | 31 |
+| Until its grant | 10 | 16 | 14 | 52 |
+| Made, coded and uploaded | 29 | 44 | 42 | **122** |
+| Validation | 7 | 5 | 5 | 0 |
+| Copies, less the link | 12 | 26 | 31 | **161** |
+| The holder's check and sync | 8 | 39 | 12 | 14 |
+| Links | 100 | 119 | 98 | 75 |
+| Receipts, the date's margin, timers and the probe | 41 | 27 | 48 | **260** |
+| **The whole; the limit** | 223; 88 | 355; 152 | 296; 94 | 715; 152 |
+| Half / 90% / the last of the relays show it | 210 / 220 / 223 | 314 / 344 / 355 | 251 / 272 / 296 | 495 / 554 / **715** |
+
+| Machines in the bursts: middle / 90th percentile / most | c26767aa | 2e3207dc |
+|---|---|---|
+| Computing, % of the cores | 37 / 51 / 62 | 38 / 54 / 64 |
+| Taken by other tenants, % | 4 / 17 / 53 | 12 / 48 / 55 |
+| A thread waits for a core, % of the time | 27 / 50 / 53 | 35 / 52 / 64 |
+| The disk is busy, % of the time | 2 / 5 / 6 | 3 / 7 / 13 |
+| Sent, % of a gigabit | 9 / 16 / 18 | 11 / 18 / 21 |
+
+**What stands in the way.** The last relay must show the bid, and a machine that loses half of its CPU shows it 160 ms after nine in ten have. Three such relays were last for 94% of the slowest tenth.
+Entry relays and builders cannot be chosen, so their stalls count too. Where hosts are calmer, machines still mostly wait: there were 29 launches a second with the cores 37% busy, since a gap is three quarters of a launch's delay. A shorter gap was not tried there.
+
+### With faults
+
+Seed 7414 played eight slots at 2e3207dc. us-east was cut off for 8 s, four of us-west's voters lost power for 10 s, a us-east voter's machine was destroyed, both European regions were cut off for 6 s, and all relays lost power 4 s after the last slot began.
+P1 to P4 and P6 held, and all 727 bids that were asked for were read back. **P5's rule on service broke:** 58 of 3,259 majority-side headers were refused or took over 200 ms. Seven slots sold. The eighth's proposer was on the minority side of a cut.
