@@ -45,6 +45,17 @@ A feed names the steps that were pushed, and makes no follower fresher that lack
 Is `osprey`'s p99 on 1,000 relays within 20% of that on 40, with 99.9% of headers answered in 200 ms, in the first slot after a cold start and while a tenth of the followers restart?
 One machine is full at 400 relays under a far lighter load. The smallest cluster has 2 cores for each of 35 voters, a core for every three followers, and 15 machines for the load: 490 cores.
 
+**Not on these hosts.** Each run is three slots, and each pair shared its machines. Other tenants took 51 to 82% of the CPU of the worst machine in a run, and builders' machines were over 90% busy.
+
+| Build and seed | 1,000 relays, p50 / p99 | Middle relay | 40 relays | Middle relay | Headers in 200 ms: 1,000; 40 |
+|---|---|---|---|---|---|
+| f17dd889, 7311 | 227 / 451 | 201 / 402 | 241 / 510 | 222 / 454 | 97.5%, which broke P5; 99.6% |
+| 6c4ee778, 7312 | 378 / 832 | 306 / 695 | 280 / 612 | 239 / 601 | 99.7%; 98.9%, which broke P5 |
+| 6c4ee778, 7313, with restarts at 1,000 | 311 / 963 | 230 / 711 | 303 / 718 | 229 / 698 | 99.4%; 99.6% |
+
+The middle relay's p99 is within 16% in each pair, so most of the excess is the last of 75 machines against the last of 40. A voter took 3.8 to 3.9 s of CPU a slot, against 3.0 to 3.2.
+The first build missed 65 headers in its cold slot, and the later one 0 and 4, after followers' questions to strangers were rationed. The report still shows followers with about 860 sessions, so that was not the whole cause of those.
+
 ## What still grows with the roster
 
 - Until its network is founded, every relay asked a random follower of each region for its roster, 20 questions a second in all. That is the likely reason why followers had sessions with nearly all others. Now twelve followers of a region do, for each region. It has not been run on real relays.
