@@ -54,7 +54,7 @@ One machine is full at 400 relays under a far lighter load. The smallest cluster
 | 6c4ee778, 7313, with restarts at 1,000 | 311 / 963 | 230 / 711 | 303 / 718 | 229 / 698 | 99.4%; 99.6% |
 
 The middle relay's p99 is within 16% in each pair, so most of the excess is the last of 75 machines against the last of 40. A voter took 3.8 to 3.9 s of CPU a slot, against 3.0 to 3.2.
-The first build missed 65 headers in its cold slot, and the later one 0 and 4, after followers' questions to strangers were rationed. The report still shows followers with about 860 sessions, so that was not the whole cause of those.
+The first build missed 65 headers in its cold slot, and the later one 0 and 4, after followers' questions to strangers were rationed. Some follower still had about 860 sessions. The report gives only the most, so how many did is not known.
 
 ## What still grows with the roster
 
