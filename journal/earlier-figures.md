@@ -158,3 +158,54 @@ They alternated with the fifth release's, whose figures are in brackets. Its fir
 
 With no fault, bid-to-everywhere has not measurably improved. getHeader is slower because it waits for [proof of one winner](bugs/c11-two-winners-for-a-date.md).
 The bytes that [deltas](deltas.md) save go to a [fourth region's copy](spare-region.md), which is what halves the time in an outage. None of these 15 runs broke a promise, refused a header or lost a slot.
+
+## v0.6.0, on one machine
+
+All 40 relays and the load ran on one 32-core AMD EPYC VM, at 016d040, by `experiments/workloads/run.sh BINARY 2 SCENARIO`. Each cell has three runs of two slots, on new seeds.
+They alternated with the fifth release's (694644c), whose figures are in brackets. In two slots `osprey-outages` has one region killed and one frozen.
+
+A † marks a run whose host was busy: over its batch of two or three scenarios, the VM's cores waited 26 or 51 s in all, against under 11 for the rest.
+
+| p99 | Target | Bid to everywhere | Bid answered | getHeader in the burst (target 80) |
+|---|---|---|---|---|
+| `osprey` | 220 | **265, 250, 248** (369†, 286†, 288) | 221, 208, 206 (378, 356, 341) | **84, 101, 95** (58, 35, 27) |
+| `osprey-full` | 280 | **342, 329, 364** (432†, 396†, 342) | 275, 278, 287 (391, 383, 375) | 80, **88**, 76 (48, 55, 32) |
+| `osprey-outages` | 280 | **297, 306, 287** (641†, 745†, 477) | 263, 253, 259 (556, 700, 428) | **117, 116, 130** (159, 148, 146) |
+| `osprey-pool` | 180 | **229, 231, 236** (250, 232, 264) | 197, 201, 207 (337, 340, 362) | **89, 124, 98** (48, 45, 31) |
+| `osprey-full-pool` | 210 | **286, 321, 271** (461, 394, 403) | 246, 258, 238 (411, 363, 391) | **115, 84**, 71 (67, 39, 46) |
+| `kestrel` | 170 | **206, 195, 202** (195, 188, 196) | 175, 175, 170 (303, 331, 315) | **107, 92**, 78 (28, 24, 29) |
+| `mixed` | 220 | 181, 197, 184 (189, 229, 595) | 170, 169, 153 (228, 247, 379) | **87**, 73, 77 (33, 45, 42) |
+| [`private-blobs`](../experiments/scenarios/private-blobs.toml) | 300 | **327, 303**, 291 (628, 667, 627) | 275, 205, 236 (386, 412, 338) | **81**, 74, **90** (45, 34, 21) |
+
+| The median of the three | Bid to everywhere, p50 | MB between regions a slot | A voter's CPU a slot, ms | Peak memory, MB |
+|---|---|---|---|---|
+| `osprey` | 186 (214) | 634 (717) | 2,815 (3,016) | 435 (442) |
+| `osprey-full` | 230 (269) | 1,029 (1,192) | 3,575 (3,924) | 440 (442) |
+| `osprey-outages` | 197 (211) | 707 (790) | 2,962 (3,568) | 409 (423) |
+| `osprey-pool` | 180 (182) | 467 (646) | 2,678 (2,632) | 383 (423) |
+| `osprey-full-pool` | 213 (298) | 729 (1,102) | 3,374 (3,430) | 441 (443) |
+| `kestrel` | 162 (156) | 336 (251) | 2,045 (1,611) | 226 (212) |
+| `mixed` | 147 (143) | 459 (406) | 3,026 (2,929) | 307 (278) |
+| `private-blobs` | 161 (156) | 1,012 (952) | 4,190 (4,607) | 442 (441) |
+
+v0.6.0's 24 runs broke no promise. In 6 of the fifth release's, over 1% of header requests took more than 200 ms.
+The gains are in outages, full blocks from a pool, and new blobs. `osprey` is only a little faster, and `kestrel` is slower.
+
+`kestrel` was also alternated with b7f3b4f, but on so busy a host that the runs settle nothing: 481, 513 and void (4,443, 3,610 and 2,105).
+
+`mixed` draws its traffic from the seed, so its runs compare poorly. Its target is for relays limited to 500 Mbit/s, which these were not.
+getHeader is slower because it waits for [proof of one winner](bugs/c11-two-winners-for-a-date.md).
+Some of the bytes that [deltas](deltas.md) save go to a [fourth region's copy](spare-region.md), which is what shortens an outage.
+
+### Simulators, replaceable bids and refills
+
+These ran on the same kind of machine, each beside a run of the same seed without the feature. The links have the builds and methods.
+
+| Added to bid-to-everywhere at p99 | Target | Each run |
+|---|---|---|
+| A simulator of 90 ms in `osprey`, at 7271270 | 45 | 44, 37, 12 |
+| [That, with collateral](collateral-speed.md) | 10 | **151**†, **50, 68** |
+| [Replaceable bids](bugs/lanes-no-bid.md) in `mixed`; in `osprey` | 20 | **56; 40** |
+| [A refill](age.md) among five voters | 10 | 6, **26**, 7 |
+
+In those runs a lowered bid was gone everywhere in 255 and 258 ms at p99 (target 320).

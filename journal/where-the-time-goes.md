@@ -191,3 +191,66 @@ Entry relays and builders cannot be chosen, so their stalls count too. Where hos
 
 Seed 7414 played eight slots at 2e3207dc. us-east was cut off for 8 s, four of us-west's voters lost power for 10 s, a us-east voter's machine was destroyed, both European regions were cut off for 6 s, and all relays lost power 4 s after the last slot began.
 P1 to P4 and P6 held, and all 727 bids that were asked for were read back. **P5's rule on service broke:** 58 of 3,259 majority-side headers were refused or took over 200 ms. Seven slots sold. The eighth's proposer was on the minority side of a cut.
+
+## The figures of record on one machine
+
+These are all the runs behind [the manual's table](../docs/performance.md#this-release), on four fresh 32-core VMs, with no warm-up. Seeds 7500 to 7503 played 2b5217b5, 7510 to 7512 a40e732c, and the rest 466f33d1. The last nine rows had a VM of their own.
+Each build ran under its own devnet. v0.6.1's lacks far twins, the strong builder and the jumping scenario, so `experiments/workloads/lab-for-b5f9d0b1.patch` gave it those. The patch changes only the lab.
+
+`mixed` had `network.interface_mbit=500`, and `osprey-full` had `traffic.burst_rate=1000.0`. A simulator is `osprey` with `relay.simulator_delay=90ms`, and collateral adds `traffic.collateral_eth=1`.
+In a pair, v0.6.1 is second. "Waited" is over a batch of up to three workloads on one seed.
+
+| Workload | Seed | p50 / p99 | v0.6.1 | getHeader p99 | MB a slot | Launches | A voter's CPU, ms | Memory, MB | The load was late, p99 | Waited, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `replacing-osprey` | 7500 | 219 / 338 | 264 / 467 | 74; 106 | 869; 608 | 428; 395 | 3,604; 4,055 | 452; 432 | 3; 3 | 19; 127 |
+| `mixed` | 7500 | 121 / 180 | 144 / 225 | 17; 92 | 328; 407 | 255; 590 | 1,959; 2,838 | 226; 218 | 2; 1 | 19; 127 |
+| `replacing-osprey` | 7502 | 200 / 310 | 214 / 414 | 27; 112 | 898; 729 | 472; 503 | 3,089; 3,376 | 461; 436 | 2; 2 | 1; 1 |
+| `mixed` | 7502 | 142 / 207 | 148 / 180 | 11; 86 | 154; 160 | 207; 218 | 1,324; 1,529 | 149; 131 | 1; 1 | 1; 1 |
+| `osprey-strong-tokyo` | 7501 | 199 / 234 | 211 / 325 | 14; 86 | 306; 211 | 103; 82 | 1,496; 1,615 | 328; 252 | 2; 1 | 1; 3 |
+| `osprey-jumping` | 7501 | 149 / 229 | 164 / 230 | 35; 94 | 574; 550 | 232; 328 | 1,968; 2,606 | 414; 430 | 2; 2 | 1; 3 |
+| `osprey-strong-tokyo` | 7503 | 198 / 230 | 212 / 305 | 14; 90 | 310; 213 | 107; 84 | 1,513; 1,425 | 319; 235 | 1; 1 | 2; 1 |
+| `osprey-jumping` | 7503 | 139 / 259 | 162 / 236 | 56; 91 | 589; 574 | 230; 353 | 2,094; 2,547 | 372; 393 | 3; 1 | 2; 1 |
+| `osprey` | 7510 | 196 / 671, void | 227 / 373 | 159; 92 | 582; 522 | 223; 349 | 2,496; 3,252 | 409; 429 | 35; 9 | 39; 261 |
+| `osprey` | 7511 | 204 / 939, void | 198 / 290 | 12,000; 79 | 670; 597 | 229; 344 | 2,609; 2,986 | 410; 418 | 56; 3 | 89; 59 |
+| `osprey` | 7512 | 163 / 219 | 192 / 284 | 19; 108 | 663; 612 | 250; 372 | 2,303; 2,875 | 417; 437 | 3; 3 | 33; 99 |
+| `osprey-pool` | 7510 | 152 / 193 | 213 / 461, void | 18; 132 | 448; 407 | 239; 352 | 2,208; 2,861 | 330; 340 | 3; 60 | 39; 261 |
+| `osprey-pool` | 7511 | 154 / 193 | 193 / 242 | 20; 99 | 467; 434 | 260; 398 | 2,286; 2,913 | 365; 352 | 2; 3 | 89; 59 |
+| `osprey-pool` | 7512 | 155 / 223 | 199 / 315 | 46; 121 | 489; 426 | 261; 400 | 2,340; 2,891 | 371; 370 | 2; 6 | 33; 99 |
+| `osprey-outages` | 7510 | 187 / 276 | 213 / 483 | 70; 142 | 693; 591 | 230; 344 | 2,605; 3,043 | 438; 364 | 3; 3 | 39; 261 |
+| `osprey-outages` | 7511 | 177 / 269 | 210 / 328 | 68; 130 | 669; 674 | 226; 336 | 2,460; 3,247 | 379; 393 | 2; 3 | 89; 59 |
+| `osprey-outages` | 7512 | 175 / 260 | 201 / 355 | 84; 144 | 723; 659 | 239; 363 | 2,468; 3,024 | 448; 421 | 3; 2 | 33; 99 |
+| `osprey` | 7520 | 168 / 221 | 218 / 333 | 22; 113 | 627; 567 | 256; 348 | 2,331; 3,008 | 440; 432 | 2; 2 | 16; 3 |
+| `osprey` | 7521 | 163 / 226 | 188 / 267 | 19; 85 | 644; 622 | 256; 383 | 2,345; 2,763 | 440; 430 | 1; 2 | 1; 2 |
+| `osprey` | 7522 | 168 / 218 | 190 / 280 | 20; 91 | 637; 653 | 256; 383 | 2,347; 2,945 | 440; 422 | 2; 2 | 5; 8 |
+| `kestrel` | 7520 | 142 / 178 | 166 / 235 | 24; 116 | 302; 297 | 240; 263 | 1,807; 1,947 | 240; 217 | 3; 6 | 16; 3 |
+| `kestrel` | 7521 | 135 / 170 | 163 / 209 | 20; 95 | 318; 315 | 255; 273 | 1,702; 1,963 | 242; 218 | 2; 3 | 1; 2 |
+| `kestrel` | 7522 | 136 / 174 | 167 / 208 | 17; 97 | 299; 313 | 244; 267 | 1,749; 2,001 | 225; 222 | 2; 4 | 5; 8 |
+| `osprey-far-twins` | 7520 | 178 / 230 | 203 / 310 | 23; 81 | 642; 643 | 248; 270 | 2,416; 2,619 | 445; 432 | 2; 2 | 16; 3 |
+| `osprey-far-twins` | 7521 | 175 / 226 | 194 / 275 | 13; 86 | 542; 651 | 252; 289 | 2,048; 2,588 | 448; 439 | 1; 2 | 1; 2 |
+| `osprey-far-twins` | 7522 | 169 / 222 | 199 / 273 | 45; 100 | 637; 676 | 245; 279 | 2,286; 2,804 | 458; 433 | 2; 2 | 5; 8 |
+| `osprey-full` | 7520 | 215 / 710 | 253 / 442 | 109; 120 | 924; 873 | 218; 283 | 2,905; 3,837 | 465; 450 | 3; 3 | 19; 21 |
+| `osprey-full` | 7521 | 193 / 431 | 220 / 341 | 30; 83 | 964; 962 | 215; 290 | 2,632; 3,251 | 464; 452 | 2; 1 | 2; 2 |
+| `osprey-full` | 7522 | 187 / 284 | 217 / 310 | 21; 117 | 1,104; 1,040 | 235; 315 | 2,907; 3,429 | 464; 452 | 2; 2 | 2; 1 |
+| A simulator | 7520 | 269 / 361 | Not run | 51 | 763 | 256 | 2,834 | 456 | 4 | 19 |
+| A simulator | 7521 | 263 / 315 | 232 / 312 | 24; 100 | 791; 708 | 259; 360 | 2,838; 3,447 | 451; 444 | 2; 2 | 2; 2 |
+| A simulator | 7522 | 264 / 335 | Not run | 42 | 762 | 257 | 2,785 | 453 | 4 | 2 |
+| And collateral | 7520 | 242 / 600, void | Not run | 162 | 716 | 229 | 2,650 | 450 | 89 | 19 |
+| And collateral | 7521 | 213 / 547 | 211 / 289 | 137; 102 | 861; 784 | 263; 363 | 2,945; 3,684 | 458; 439 | 8; 2 | 2; 2 |
+| And collateral | 7522 | 244 / 906, void | Not run | 240 | 738 | 248 | 2,793 | 461 | 38 | 2 |
+
+Every slot sold. With `--no-load`, the 40 relays took 260 to 670 ms of CPU in 12 s, and the middle one 510 on both seeds. v0.6.1's took 390 to 750, and 640 and 650.
+
+**Two runs broke P5's 200 ms.** In `osprey` at seed 7511, 79 of 885 header requests were refused or late, and some had no answer for 12 s. That seed then passed on another machine. With collateral at seed 7522, 26 of 882 were late. No logs were kept.
+
+**Four of these 35 runs were void, against one of v0.6.1's 31.** The two with collateral lost about a second each to their host, so other tenants do not explain them.
+The load falls behind too, which suggests that the whole machine stalls. The cause has not been found.
+
+**A simulator adds 140, 89 and 117 ms at p99,** against `osprey` on the same seed and another VM. It added 45 to v0.6.1. In `osprey-outages` at seed 7510, bids were answered in 2,073 ms at p99, against 224 and 238 on the other seeds.
+
+| `osprey` on the calm host: ms after a bid is due, over three runs | p50 | p99 | v0.6.1's p50 | p99 |
+|---|---|---|---|---|
+| Granted | 0 to 1 | 27 to 31 | 0 to 1 | 48 to 54 |
+| Received | 13 to 14 | 51 to 55 | 13 to 15 | 63 to 82 |
+| Valid | 16 | 54 to 60 | 19 to 24 | 67 to 93 |
+| Visible | 137 to 143 | 194 to 196 | 151 to 162 | 213 to 248 |
+| Saved | 150 to 151 | 213 to 226 | 152 to 171 | 228 to 275 |
