@@ -245,6 +245,17 @@ Every slot sold. With `--no-load`, the 40 relays took 260 to 670 ms of CPU in 12
 **Four of these 35 runs were void, against one of v0.6.1's 31.** The two with collateral lost about a second each to their host, so other tenants do not explain them.
 The load falls behind too, which suggests that the whole machine stalls. The cause has not been found.
 
+**Huge pages are not the cause.** Collateral was played again on a fifth VM, with the same relays, alternated with a build that does not ask for them. The rule broke in slot 1 each time.
+
+| With collateral | Seed | p50 / p99 | Headers refused or late, of about 885 | getHeader p99 | The load was late, p99 | Waited, s |
+|---|---|---|---|---|---|---|
+| As released | 7520 | 253 / 848 | **55** | 309 | 52 | 71 |
+| | 7521 | 236 / 626, void | Within the rule | 203 | 63 | 6 |
+| | 7522 | 264 / 884 | **33** | 12,000 | 54 | 16 |
+| No huge pages | 7520 | 545 / 960 | **197** | 12,000 | 365 | 114 |
+| | 7521 | 273 / 670 | Within the rule | 201 | 8 | 33 |
+| | 7522 | 270 / 749 | **34** | 276 | 22 | 2 |
+
 **A simulator adds 140, 89 and 117 ms at p99,** against `osprey` on the same seed and another VM. It added 45 to v0.6.1. In `osprey-outages` at seed 7510, bids were answered in 2,073 ms at p99, against 224 and 238 on the other seeds.
 
 | `osprey` on the calm host: ms after a bid is due, over three runs | p50 | p99 | v0.6.1's p50 | p99 |
