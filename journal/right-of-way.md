@@ -59,3 +59,17 @@ For blobs, a bid that waits for its proofs is now answered as soon as it is beat
 - **Calling any slow upload of a new size heavy.** On small machines that struck as a burst opened, and cost 700 ms. It now counts only until one large launch has been timed.
 - **Giving bids no date in an overload** ([the patch](../experiments/right-of-way/undated.patch)). `overload-blobs` then passed, with getHeader's p99 at 136 ms. But each relay chose its own moment, and streams showed 1 to 2% of top bids before a dated request would get them. The longest slack for every date did the same on two seeds of the same test. What was kept leaves the date alone, and has voters echo a bid only once it is stored, while grants need the way. Doing that for a long backlog too failed the same test on two seeds. So a late echo can show a top bid early, which may also befall any region whose dates have lapsed. That was not traced.
 - **One scheduler for the whole network** was thought through and not built. Every change of mode would have had to hand over the launches in flight.
+
+## Does it slow other workloads?
+
+Collateral, `osprey-full` and [starved machines](where-the-time-goes.md#the-fourth-question-for-separate-machines) were all slow after it. These runs of one slot alternated a5faad5f and 2e3207dc on one machine, on seeds 7601 to 7603.
+**They do not settle it,** since the host was starved in every run, and unevenly. They need repeating on a calm host, with a count of the grants that needed the way.
+
+| | Without | With |
+|---|---|---|
+| Seconds that the VM waited for its host | 874, 160, 109 | 553, 285, 414 |
+| Collateral, p99 | Most bids never got everywhere; 490 and 476, both void | 1,703, 934, 1,305 |
+| Its refused headers, of about 440 | 45, 0, 0 | 119, 15, 76 |
+| `osprey-full`, p99 | 1,676, 857, 501 | 895, 1,118, 756 |
+
+With collateral, both builds broke P1's rule on the best bid and P5's on service in the first run, and the later build broke P5's in the other two. In `osprey-full` each broke P5's once. Every slot sold.
