@@ -16,3 +16,6 @@ With every voter alive, `replicated.Lookup` then failed at once. With some dead 
 With seed 1 the run above had six such refusals before, and none after. Seeds 2 to 4 had none either. Seed 2 first lost two slots for want of preferences, as it did before this fix, and passed on a later build.
 
 **Tests.** `TestAStakedBidWaitsOutAChangeOfSeats` and `TestAStakedBidWaitsForNoDeadVoterAsSeatsMove`.
+
+**What the first fix left.** `TestAStakedBidWaitsForNoDeadVoterAsSeatsMove` failed in about half of its runs under the race detector, and 3% without.
+A failed look-up gave only one voter's error. If that was the dead voter's, the other's refusal for the change was lost, and nothing was tried again. The refusal now comes first.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/hedge"
@@ -124,10 +125,9 @@ func (t *Table) callMostRegions(ctx context.Context, method string, request [][]
 	for region := range members.Regions() {
 		regions = append(regions, region)
 	}
-	replies, err := quorum.Call(ctx, regions, members.MostRegions, 0, func(region roster.Region) ([][]byte, error) {
+	return callMost(ctx, regions, members.MostRegions, func(region roster.Region) ([][]byte, error) {
 		return t.callRegion(ctx, view, region, method, request)
 	})
-	return slices.Concat(replies...), err
 }
 
 // writeMostRegions is callMostRegions for a write, which it makes again if a voter was refilled meanwhile.
@@ -156,8 +156,23 @@ func (t *Table) callMostVoters(ctx context.Context, method string, request [][]b
 		return nil, errNoVoter
 	}
 	mostVoters := func(in func(roster.RelayID) bool) bool { return members.MostVoters(self.Region, in) }
-	replies, err := quorum.Call(ctx, members.Voters(self.Region), mostVoters, 0, func(voter roster.RelayID) ([][]byte, error) {
+	return callMost(ctx, members.Voters(self.Region), mostVoters, func(voter roster.RelayID) ([][]byte, error) {
 		return t.call(ctx, view, voter, method, request)
 	})
+}
+
+// callMost joins the replies. If it fails, a refusal for a change of roster is the cause that it gives, whichever failure came last.
+func callMost[K comparable](ctx context.Context, asked []K, enough func(func(K) bool) bool, call func(K) ([][]byte, error)) ([][]byte, error) {
+	var refusal atomic.Pointer[error]
+	replies, err := quorum.Call(ctx, asked, enough, 0, func(one K) ([][]byte, error) {
+		reply, err := call(one)
+		if tellsOfChange(err) {
+			refusal.Store(&err)
+		}
+		return reply, err
+	})
+	if told := refusal.Load(); err != nil && ctx.Err() == nil && told != nil {
+		err = *told
+	}
 	return slices.Concat(replies...), err
 }

@@ -19,6 +19,11 @@ func (g *Group) isChanging() bool {
 	return now < g.changingUntil
 }
 
+// tellsOfChange goes by the text, which is all that a peer's error has.
+func tellsOfChange(err error) bool {
+	return err != nil && strings.Contains(err.Error(), errOtherRoster.Error())
+}
+
 // acrossChange makes a read again and again while the roster changes. Voters refuse from when they accept a successor until they have its
 // tables. The earlier tries need not have failed: one that a voter has refused goes on waiting for the dead voters that the change replaces.
 func (t *Table) acrossChange(ctx context.Context, read func(context.Context) ([][]byte, error)) ([][]byte, error) {
@@ -47,8 +52,7 @@ func (t *Table) acrossChange(ctx context.Context, read func(context.Context) ([]
 			if running--; o.err == nil {
 				return o.records, nil
 			}
-			// A peer's error is only text.
-			failure, told = o.err, told || strings.Contains(o.err.Error(), errOtherRoster.Error())
+			failure, told = o.err, told || tellsOfChange(o.err)
 		case <-retries.C:
 			if isWorthRetrying() {
 				running++
