@@ -20,6 +20,7 @@ var (
 	link        = regexp.MustCompile(`\]\(([^):#\s]*)#?([^):\s]*)\)`) // which no URL matches
 	heading     = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	punctuation = regexp.MustCompile(`[^\w -]`)
+	issue       = regexp.MustCompile(`(?m)^- \[([A-Z]\d+)\]\(\.\./journal/bugs/`)
 )
 
 func anchors(page []byte) (all []string) {
@@ -72,10 +73,30 @@ func TestTheKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 	page, err := fs.ReadFile(project, "docs/known-issues.md")
 	require.NoError(t, err)
 	slices.Sort(marked)
-	require.ElementsMatch(t, slices.Compact(marked), ids(`(?m)^\| \[([A-Z]\d+)\]\(\.\./journal/bugs/`, page))
+	require.ElementsMatch(t, slices.Compact(marked), ids(issue.String(), page))
+}
 
+// The README has no codes, so it accounts for the issues by section: "[Two limits](docs/known-issues.md#...)".
+func TestTheReadmeCountsEveryKnownIssue(t *testing.T) {
+	numbers := strings.Fields("no one two three four five six seven eight nine ten eleven twelve")
+	page, err := fs.ReadFile(project, "docs/known-issues.md")
+	require.NoError(t, err)
 	readme, err := fs.ReadFile(project, "README.md")
 	require.NoError(t, err)
-	open, _, _ := strings.Cut(string(page), "## Limits")
-	require.Subset(t, ids(`\b([A-Z]\d+)\b`, readme), ids(`(?m)^\| \[([A-Z]\d+)\]`, []byte(open)), "the README names each open bug")
+
+	listed, stated := map[string]string{}, map[string]string{}
+	sections := heading.Split(string(page), -1)[1:]
+	for i, anchor := range anchors(page) {
+		if count := len(issue.FindAllString(sections[i], -1)); count > 0 {
+			require.Less(t, count, len(numbers), "split the section %s", anchor)
+			require.NotContains(t, listed, anchor)
+			listed[anchor] = numbers[count]
+		}
+	}
+	for _, match := range regexp.MustCompile(`\[(\w+) (?:bug|limit|trade-off)s?\]\(docs/known-issues\.md#([\w-]+)\)`).FindAllStringSubmatch(string(readme), -1) {
+		require.NotContains(t, stated, match[2])
+		stated[match[2]] = strings.ToLower(match[1])
+	}
+	require.NotEmpty(t, listed)
+	require.Equal(t, listed, stated, "the README links to each section of known issues, and says how many it has")
 }

@@ -1124,3 +1124,7 @@ That reader changed one test, which awaits another: `TestManyReadersOfLargeBidsA
 ## A fault that a restart used to lift (awaits a second reader)
 
 `TestAGloasBlockIsRecordedThoughNoDiskSyncsBeforeAllLosePower` relied on a restart to end its syncs of a minute, and failed once faults outlasted one. It now mends the disks after every relay has been killed. No limit or assertion changed.
+
+## The README's known issues (awaits a second reader)
+
+`TestTheKnownIssuesAreTheTestsThatAreExpectedToFail` demanded that the README name each open bug's code. The README now has no codes, so `TestTheReadmeCountsEveryKnownIssue` replaces that part. The README must link to every section of known issues that has entries, limits and trade-offs too, and state how many. So adding, removing or moving an issue still fails until the README changes. It was seen to fail on a wrong count and on a missing link. The first test reads list items where it read table rows.
