@@ -86,6 +86,7 @@ func TestTheBooksMatchTheChainAndAPoolCanAuditItsSlots(t *testing.T) {
 	inEther := func(wei *big.Int) string { return config.Ether(auction.Wei(wei.Uint64())).String() }
 	require.Equal(t, inEther(owed), books.Summary["stake_spent_eth"])
 	require.Equal(t, inEther(paid), books.Summary["takings_eth"])
+	require.Equal(t, inEther(paid), books.Summary["wallet_eth"])
 	require.Equal(t, "0.0000003", books.Summary["debts_eth"])
 	require.Equal(t, "2.5", books.Summary["deposits_eth"])
 	require.Equal(t, []any{map[string]any{"slot": fmt.Sprint(last), "what": "a block took the network's bid, and its payload never came"}}, books.Summary["differences"])

@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"math/big"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,11 +12,14 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/accounts/keystore"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/chain"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
@@ -48,7 +52,7 @@ func (n *network) send(t *testing.T, path, tx string) auction.Slot {
 	return reply.Data.Slot
 }
 
-// deposit registers a key as a builder and funds it. It returns the first block after which that is active.
+// deposit registers a key as a builder and funds it. It returns the first slot in which that is active.
 func (n *network) deposit(t *testing.T, sh *shell, keyFile string, stakeEth int) auction.Slot {
 	t.Helper()
 	line := fmt.Sprintf("builder-deposit --beacon %s --key-file %s --withdrawal-address %s", n.BeaconURL(usEast), keyFile, config.Address(ethtest.CoopOwner))
@@ -94,7 +98,7 @@ func TestACoopCrossesTheForkWithNoRestartAndRefillsItsStake(t *testing.T) {
 	active := n.deposit(t, sh, keyFile, 10)
 	n.awaitStatus(t, tokyo, func(s status.Status) bool { return has(s, "builder_pending") })
 	n.requireAlertsAmong(t, "Refusing|ForkUnsupported")
-	for slot := active + 1; slot <= active+3; slot++ {
+	for slot := active; slot < active+3; slot++ {
 		n.sell(t, slot, wallet, ether)
 	}
 	s := n.awaitStatus(t, tokyo, func(s status.Status) bool { return has(s, "stake_running_out") && s.Stake.Takings == 3e9 })
@@ -114,6 +118,39 @@ func TestACoopCrossesTheForkWithNoRestartAndRefillsItsStake(t *testing.T) {
 	require.NoError(t, unattended.Start())
 	t.Cleanup(func() { _ = unattended.Wait() }) // the test's end kills it
 	n.awaitStatus(t, tokyo, func(s status.Status) bool { return s.Stake.Balance == 10e9 })
+
+	// The refill was no difference. A payment to somebody else is one.
+	require.NoError(t, unattended.Process.Kill())
+	n.sell(t, n.nextWithPreferences(t).Attributes.Slot, wallet, ether/2)
+	sleepUntil(n.eth.Midway(n.eth.SlotAt(time.Now()) + 1))
+	sh.run("builder-key --key-file stranger.toml")
+	require.NoError(t, json.Unmarshal([]byte(sh.run(fmt.Sprintf("builder-deposit --key-file stranger.toml --withdrawal-address %s --beacon %s", wallet, n.BeaconURL(usEast)))), &tx))
+	spent := n.spend(t, account.URL.Path, tx)
+	statement := "statement --config " + filepath.Join(n.Dir, "tokyo-1", "relay.toml")
+	require.Eventually(t, func() bool {
+		_, err := sh.table(fmt.Sprint(statement, " --from ", spent+1))
+		return err == nil
+	}, 20*n.eth.SlotDuration, time.Second)
+	books, err := sh.table(statement)
+	require.NoError(t, err)
+	require.Equal(t, []any{"3.5", "0.499999998"}, []any{books.Summary["takings_eth"], books.Summary["wallet_eth"]}, "each deposit has a fee of 1 gwei")
+	require.Len(t, books.Summary["differences"], 1)
+	require.Contains(t, fmt.Sprint(books.Summary["differences"]), "the wallet has 1.000000001 ETH less")
+}
+
+// spend has the wallet send its second transaction, and returns the slot in which it did.
+func (n *network) spend(t *testing.T, keyFile string, call eth.Transaction) auction.Slot {
+	t.Helper()
+	stored, err := os.ReadFile(keyFile)
+	require.NoError(t, err)
+	key, err := keystore.DecryptKey(stored, "secret")
+	require.NoError(t, err)
+	node, err := ethclient.Dial(n.BeaconURL(usEast) + "/execution")
+	require.NoError(t, err)
+	defer node.Close()
+	require.NoError(t, node.SendTransaction(t.Context(), types.MustSignNewTx(key.PrivateKey, types.LatestSignerForChainID(big.NewInt(chain.ID)),
+		&types.DynamicFeeTx{Nonce: 1, Gas: 1e6, To: &call.To, Value: call.Value.ToInt(), Data: call.Data})))
+	return n.eth.SlotAt(time.Now())
 }
 
 func TestAMemberIsExpelledAndItsKeyMadeWorthless(t *testing.T) {

@@ -15,7 +15,20 @@ A page has the chain's side, and the delivered rows are joined to it when a stat
 Pages are made by following parents from the finalized block. A request by slot cannot tell an empty slot from a pruned block.
 
 Old states are not kept by most nodes, so a balance is read only at the finalized block of the moment. The chain's queues of builders' payments are not read, so the check of balances has four epochs of bids as slack.
-The wallet's balance is not checked. That needs an execution node with old states, and a refill in the same block would hide a payment.
+
+## The wallet
+
+Takings were the values that blocks were sold for, so a block that paid less, or a theft from the wallet, was no difference.
+
+| Option | Verdict |
+|---|---|
+| The command asks an execution node | Not built. It needs an archive node, and a flag that a treasurer may leave out |
+| A balance for each page | Not built. A short payment and a gift in one epoch would cancel, and a difference would have no slot |
+| **The page's writer reads the balance around each payload, from its simulator** | Chosen. It is 33 calls an epoch, for blocks 64 to 96 deep, and geth keeps 128 states |
+
+A refill is sent in one payload and counts from the next block, so the page keeps that block's deposit beside the balances. Its gas is not read, and up to the refill's own limit is allowed.
+A deposit that waits in the contract's queue is named as a difference, which errs on the loud side.
+A page is written once. So a voter that cannot read the wallet passes, and writes the page unchecked only if it is still missing at its next turn.
 
 ## The audit
 

@@ -1128,3 +1128,9 @@ That reader changed one test, which awaits another: `TestManyReadersOfLargeBidsA
 ## The README's known issues (awaits a second reader)
 
 `TestTheKnownIssuesAreTheTestsThatAreExpectedToFail` demanded that the README name each open bug's code. The README now has no codes, so `TestTheReadmeCountsEveryKnownIssue` replaces that part. The README must link to every section of known issues that has entries, limits and trade-offs too, and state how many. So adding, removing or moving an issue still fails until the README changes. It was seen to fail on a wrong count and on a missing link. The first test reads list items where it read table rows.
+
+## The first slot and the wallet (awaits a second reader)
+
+- `TestACoopCrossesTheForkWithNoRestartAndRefillsItsStake` sells its three slots one slot sooner, from the first in which the builder is active. It then spends from the wallet, and demands that the statement names that and not the refill.
+- The scripted chain takes a bid in that slot, as the spec does. It used to refuse one until a block showed the builder active.
+- `TestTheBooksMatchTheChainAndAPoolCanAuditItsSlots` also demands the wallet's balance. The unit tests of `ops/books` have a wallet, and so do the pages of `BenchmarkAYearsStatement`.

@@ -13,7 +13,22 @@ Read in consensus-specs 96c24f0bf, beacon-APIs 03779f5 and EIP-8282. Each fact d
 | So whoever has the key can put off the exit by winning bids | A move bounds the loss at the old stake, and cannot prevent it. Hence a small stake that is refilled often |
 | A top-up's signature is not checked | The refill needs no builder's key. But such a deposit is lost if the builder is not there, so it needs an active one |
 | The first deposit fixes the owner | A key that is shared before the fork lets a member deposit first. So a first deposit is 1 ETH, and the rest follows once the chain shows the owner. That takes a slot of a two-epoch wait |
-| A builder turns active as an epoch is processed | No state that a node serves shows it until that epoch's first block. So sales begin on that block, one slot after the spec would allow |
+| A builder turns active as an epoch is processed | No state that a node serves shows it until that epoch's first block. So the first slot is [sold on the fork choice's word](#the-first-slot) |
+
+## The first slot
+
+Sales used to begin a slot late. A builder is active if its deposit's epoch is below the finalized one, and a block is judged after its epoch's start has been processed.
+
+| Option | Verdict |
+|---|---|
+| Bid from the epoch in which the deposit is normally final | No. If finality stalls, the bid is invalid, and a proposer that takes it loses its block |
+| Ask for the state at the coming slot | Not built. The beacon API does not promise a state that is in the future |
+| Work out finality from the state's participation | Not built. It needs the whole state, and repeats the consensus rules |
+| **Read the parent's unrealized finalized epoch from the fork choice** | Chosen. It is that same computation, and relays already read this endpoint |
+
+The field is in `extra_data`, so no standard demands it. The pull requests that added the endpoint to Prysm (16862) and Lodestar (9444) show it, and beacon-APIs 615 spells it with an s and may move it up a level. All three forms are read.
+A relay whose nodes give none refuses that slot, as before. It decides for each parent, since a rival block may lack the votes. No real node was run.
+The scripted chain had judged a bid by its parent's state, and now processes the epoch first.
 
 ## Keys
 
@@ -62,6 +77,6 @@ Five relays in five regions on three cores of a busy machine, with slots of 6 s.
 | The same in Izar, seed 2 | P10 held, and every slot sold but the fork's first, which has no preferences |
 | `expel` with the leaver cut off, a voter killed in the last old slot and another wiped, seed 3 | 12 of 12 sold, and every promise held |
 | `expel` with two relays a region, seed 4 | 10 of 10 sold |
-| Fork day, in `e2e/money_test.go` | The first auction on a block that shows the builder active was sold, with no edit or restart |
+| Fork day, in `e2e/money_test.go` | The builder's first active slot was sold, with no edit or restart |
 
 go-ethereum's copies of both contracts take these transactions, and its simulated node mined a refill's, for 583,800 gas. No real beacon node has seen any.

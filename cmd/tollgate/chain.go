@@ -71,7 +71,7 @@ func (c *chainCmd) Run(ctx context.Context) (err error) {
 	servers, ctx := errgroup.WithContext(ctx)
 	servers.Go(func() error { return listenAndServe(ctx, "beacon node", c.Listen, node.Serve) })
 	if c.SimulatorListen != "" {
-		simulator := chain.Simulator{Delay: c.SimulatorDelay, Capacity: chain.NewCapacity(s.Relay.SimulatorCapacity), Network: plan.Network, Lists: s.Relay.SimulatorLists}
+		simulator := chain.Simulator{Delay: c.SimulatorDelay, Capacity: chain.NewCapacity(s.Relay.SimulatorCapacity), Network: plan.Network, Plan: func() *chain.Plan { return plan }, Lists: s.Relay.SimulatorLists}
 		servers.Go(func() error { return listenAndServe(ctx, "block simulator", c.SimulatorListen, simulator.Serve) })
 	}
 	return servers.Wait()

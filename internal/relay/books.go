@@ -11,7 +11,7 @@ import (
 
 func (r *Relay) keepBooks(ctx context.Context) {
 	keeper := &books.Keeper{
-		Network: r.network, Ledger: r.ledger, Chain: r.beacon, Logger: r.log,
+		Network: r.network, Ledger: r.ledger, Chain: r.beacon, Wallet: r.treasury.Wallet, Logger: r.log,
 		HasTurn: func(slot auction.Slot) bool {
 			voters := r.home().Members().AllVoters()
 			return voters[slot%auction.Slot(len(voters))] == r.setup.Self.ID
@@ -30,6 +30,9 @@ func (r *Relay) keepBooks(ctx context.Context) {
 			}
 			return fmt.Sprint("relay ", id)
 		},
+	}
+	if r.simulator != nil {
+		keeper.Execution = r.simulator
 	}
 	keeper.Run(ctx)
 }

@@ -1,8 +1,10 @@
 package beacon
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -27,6 +29,7 @@ type forkChoiceNode struct {
 	Validity string       `json:"validity"`
 	Weight   uint64       `json:"weight,string"`
 	committeeVotes
+	unrealized
 	// Extra has a form of each client's own.
 	Extra json.RawMessage `json:"extra_data"`
 }
@@ -34,6 +37,38 @@ type forkChoiceNode struct {
 type committeeVotes struct {
 	Timely    uint64 `json:"payload_availability_yes_count,string"`
 	Available uint64 `json:"payload_data_availability_yes_count,string"`
+}
+
+// unrealized has the epoch that a block's branch finalizes once the block's epoch ends. Clients spell it in two ways.
+type unrealized struct {
+	Finalized *number `json:"unrealized_finalized_epoch"`
+	Finalised *number `json:"unrealised_finalized_epoch"`
+}
+
+// FinalizedNext returns an epoch that is final in every state of a later epoch that descends from a block.
+// No state that a node serves shows that until such a block has come.
+func (c *Client) FinalizedNext(ctx context.Context, root auction.Hash) (uint64, error) {
+	return firstAnswer(ctx, c, func(n *node, ctx context.Context) (uint64, error) {
+		tree, err := n.forkChoice(ctx, []auction.Hash{root})
+		if err != nil {
+			return 0, err
+		}
+		return tree.finalizedNext(root)
+	})
+}
+
+func (t forkChoice) finalizedNext(root auction.Hash) (uint64, error) {
+	var epoch number
+	for name, node := range t {
+		var extra unrealized
+		if name.root == root && (node.Extra == nil || json.Unmarshal(node.Extra, &extra) == nil) {
+			epoch = max(epoch, *cmp.Or(node.Finalized, node.Finalised, extra.Finalized, extra.Finalised, new(number)))
+		}
+	}
+	if epoch == 0 {
+		return 0, errors.New("its fork choice gives the block no unrealized finalized epoch")
+	}
+	return uint64(epoch), nil
 }
 
 // forkChoice is what a node's fork choice has on some blocks.

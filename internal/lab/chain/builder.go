@@ -30,6 +30,10 @@ type standing struct {
 
 func (st *standing) isActive() bool { return st.status == "active" }
 
+func (p *Plan) isFinal(slot, at auction.Slot) bool {
+	return p.network.Epoch(slot)+finalityEpochs <= p.network.Epoch(at)
+}
+
 // standingAfter returns nil if there is no such builder yet, or Izar has removed it.
 func (s *Server) standingAfter(of *builder, tip *block) *standing {
 	if of == nil || s.plan.exitedAt(of, tip.slot) {
@@ -41,9 +45,7 @@ func (s *Server) standingAfter(of *builder, tip *block) *standing {
 	if len(deposits) == 0 {
 		return nil
 	}
-	final := func(slot auction.Slot) bool {
-		return s.plan.network.Epoch(slot)+finalityEpochs <= s.plan.network.Epoch(tip.slot)
-	}
+	final := func(slot auction.Slot) bool { return s.plan.isFinal(slot, tip.slot) }
 	st := &standing{first: deposits[0], status: "pending", withdrawable: eth.Never}
 	if exit != 0 && exit <= tip.slot {
 		st.status, st.withdrawable = "exited", s.plan.network.Epoch(exit)+withdrawableAfter
@@ -69,7 +71,9 @@ func (s *Server) standingAfter(of *builder, tip *block) *standing {
 func (s *Server) checkCover(bid ethtest.PayloadBid, parent *block) error {
 	of := s.plan.builderAt(uint64(bid.Message.BuilderIndex))
 	st := s.standingAfter(of, parent)
-	if st == nil || !st.isActive() || s.plan.exitedAt(of, auction.Slot(bid.Message.Slot)) || stake.Reserve+st.pending+eth.Gwei(bid.Message.Value) > st.balance {
+	// The bid's block is judged after the epochs before it have been processed.
+	matured := st != nil && st.status == "pending" && s.plan.isFinal(st.first.slot, auction.Slot(bid.Message.Slot))
+	if st == nil || !st.isActive() && !matured || s.plan.exitedAt(of, auction.Slot(bid.Message.Slot)) || stake.Reserve+st.pending+eth.Gwei(bid.Message.Value) > st.balance {
 		return fmt.Errorf("the builder is not active, or cannot cover a bid of %d gwei", bid.Message.Value)
 	}
 	return nil

@@ -26,18 +26,20 @@ func (s *Server) getForkChoice(w http.ResponseWriter, _ *http.Request) {
 	if st.opens.Attributes.ParentHash == st.head.hash {
 		yes = voted
 	}
-	nodes := forkChoiceNodes(st.head, voted, yes)
+	nodes := s.plan.forkChoiceNodes(st.head, voted, yes)
 	if st.head.parent != nil {
 		all := s.plan.payloadCommittee(st.head.parent.slot)
-		nodes = append(forkChoiceNodes(st.head.parent, all, all), nodes...)
+		nodes = append(s.plan.forkChoiceNodes(st.head.parent, all, all), nodes...)
 	}
 	writeData(w, object{"fork_choice_nodes": nodes})
 }
 
-func forkChoiceNodes(b *block, voted, yes int) (nodes []object) {
+func (p *Plan) forkChoiceNodes(b *block, voted, yes int) (nodes []object) {
+	// In the next epoch, isFinal holds for the epochs before this one.
+	extra := object{"unrealized_finalized_epoch": text(p.network.Epoch(b.slot) + 2 - finalityEpochs)}
 	for _, status := range []string{"pending", "empty", "full"} {
 		nodes = append(nodes, object{
-			"slot": text(b.slot), "block_root": text(b.root), "payload_status": status, "validity": "valid", "weight": "0",
+			"slot": text(b.slot), "block_root": text(b.root), "payload_status": status, "validity": "valid", "weight": "0", "extra_data": extra,
 			"payload_attester_count": text(voted), "payload_availability_yes_count": text(yes), "payload_data_availability_yes_count": text(yes),
 		})
 	}

@@ -32,6 +32,8 @@ type Simulator struct {
 	Capacity *Capacity
 	// Network, if set, returns the chain whose forks it gives for eth_config, or nil if there is none yet.
 	Network func() *eth.Network
+	// Plan, if set, returns the chain whose balances it gives for eth_getBalance, or nil if there is none yet.
+	Plan func() *Plan
 	// Lists is how many lists of requests it knows. Zero is reth's five.
 	Lists int
 }
@@ -78,6 +80,13 @@ func (s Simulator) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	outline, err := withoutLongStrings(http.MaxBytesReader(w, r.Body, 2*maxRequestSize))
 	if err == nil {
 		err = json.Unmarshal(outline, &call)
+	}
+	if call.Method == "eth_getBalance" && s.Plan != nil && s.Plan() != nil {
+		if node := s.Plan().executionNode(); node != nil {
+			r.Body = io.NopCloser(bytes.NewReader(outline))
+			node.ServeHTTP(w, r)
+			return
+		}
 	}
 	capacity := s.Capacity
 	if len(call.Params) == 0 {

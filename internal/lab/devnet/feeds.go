@@ -72,6 +72,12 @@ func (d *Devnet) newSimulator(lag time.Duration) (http.Handler, error) {
 	settings := d.Scenario.Relay
 	return chain.Simulator{
 		Delay: settings.SimulatorDelay.Duration + lag, Capacity: chain.NewCapacity(settings.SimulatorCapacity), Network: d.simulated.Load, Lists: settings.SimulatorLists,
+		Plan: func() *chain.Plan {
+			if d.simulated.Load() == nil { // which is stored after the plan is made
+				return nil
+			}
+			return d.Plan
+		},
 	}, nil
 }
 

@@ -1,11 +1,13 @@
 package books
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"maps"
+	"math/big"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -22,6 +24,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/stake"
+	"github.com/tollgate-relay/tollgate/internal/ops/refill"
 	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 )
 
@@ -41,6 +44,10 @@ type world struct {
 	agreed   []auction.PublicKey
 	pages    map[auction.Slot][]byte
 	rows     []ledger.Row
+	// moved has what each slot's payload did to the wallet, beside paying for its sale.
+	moved  map[auction.Slot]int64
+	blind  bool
+	keeper *Keeper
 }
 
 func newWorld() *world {
@@ -76,11 +83,28 @@ func (w *world) finish(t *testing.T, epochs int) {
 }
 
 func (w *world) catchUp(t *testing.T) error {
-	k := Keeper{
+	w.keeper = cmp.Or(w.keeper, &Keeper{
+		Execution: w, Wallet: func(auction.Slot) eth.Address { return ethtest.CoopWallet },
 		Network: w.network, Ledger: w, Chain: w, Builders: func(auction.Slot) []auction.PublicKey { return w.agreed },
 		NameOf: func(_ auction.Slot, id roster.RelayID) string { return w.names[id] },
+	})
+	return w.keeper.CatchUp(t.Context(), time.Now().Add(time.Hour))
+}
+
+func (w *world) Balance(_ context.Context, _ eth.Address, block auction.Hash) (*big.Int, error) {
+	if w.blind {
+		return nil, errors.New("missing trie node")
 	}
-	return k.CatchUp(t.Context(), time.Now().Add(time.Hour))
+	wei := int64(5e18)
+	for at := int(block[1]); at > 0 && at < len(w.blocks); at = int(w.blocks[at].BuiltOn[1]) {
+		wei += w.moved[auction.Slot(at)]
+		for _, row := range w.rows {
+			if row.Rank.BlockHash == w.blocks[at].Payload {
+				wei += row.Rank.Value.Big().Int64()
+			}
+		}
+	}
+	return big.NewInt(wei), nil
 }
 
 func (w *world) Finalized(context.Context) (auction.Hash, auction.Slot, error) {
@@ -269,6 +293,61 @@ func TestSlotsThatNoNodeHasAreNamedUntilOneDoes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "0.00000001", d.Summary.Takings)
 	d.requireDifferences(t, nil)
+}
+
+func TestTakingsAreCheckedAgainstTheWallet(t *testing.T) {
+	const gas = int64(refill.MaxFee) * 1e9
+	for name, c := range map[string]struct {
+		moved   int64
+		deposit stake.Gwei
+		want    string
+	}{
+		"a sale that paid":            {},
+		"one that paid a wei less":    {-1, 0, "0.000000000000000001 ETH less"},
+		"a gift":                      {5e9, 0, "0.000000005 ETH more"},
+		"a refill":                    {-1e18 - gas, 1e9, ""},
+		"a refill and a theft":        {-1e18 - gas - 1, 1e9, "0.020000000000000001 ETH less"},
+		"another's deposit":           {0, 1e9, ""},
+		"that, and a sale that fails": {-10e9, 1e9, "0.00000001 ETH less"},
+	} {
+		// The third slot is the last of its page, and the pages are written in either order.
+		for i, slot := range []auction.Slot{2, 3, 3} {
+			t.Run(name, func(t *testing.T) {
+				w := newWorld()
+				for range slot - 1 {
+					w.extend(0)
+				}
+				w.sell(w.extend(10), 10e9)
+				w.extend(0).Deposits, w.balance = []beacon.BuilderDeposit{{Key: ourKey, Amount: c.deposit}}, w.balance+c.deposit
+				if w.moved = map[auction.Slot]int64{slot: c.moved, 6: -7e9}; i == 1 {
+					require.NoError(t, w.catchUp(t))
+				}
+				w.finish(t, 3)
+				d, err := w.statement(t, Request{By: "slot"})
+				require.NoError(t, err)
+				want := map[auction.Slot]string{6: "0.000000007 ETH less"}
+				if c.want != "" {
+					want[slot] = c.want
+				}
+				d.requireDifferences(t, want)
+			})
+		}
+	}
+}
+
+func TestAVoterThatCannotReadTheWalletGivesTheOthersATurn(t *testing.T) {
+	w := newWorld()
+	w.sell(w.extend(10), 10e9)
+	w.sell(w.extend(20), 20e9)
+	w.extend(0)
+	w.extend(0)
+	w.blind = true
+	require.ErrorContains(t, w.catchUp(t), "missing trie node")
+	require.Empty(t, w.pages)
+	require.NoError(t, w.catchUp(t))
+	d, err := w.statement(t, Request{By: "slot"})
+	require.NoError(t, err)
+	d.requireDifferences(t, map[auction.Slot]string{1: "0.00000003 ETH of takings from here on are unchecked"})
 }
 
 func FuzzParseRange(f *testing.F) {

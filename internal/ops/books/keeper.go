@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/stake"
 	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 )
 
@@ -39,12 +40,19 @@ type Keeper struct {
 	Network *eth.Network
 	Ledger  Ledger
 	Chain   Chain
+	// Execution is nil at a relay with no simulator.
+	Execution Execution
 	// HasTurn reports whether this relay is the one to write in a slot. Two at once cost only work.
 	HasTurn func(auction.Slot) bool
 	// Builders returns the keys that the members have agreed on for a slot.
 	Builders func(auction.Slot) []auction.PublicKey
 	NameOf   func(auction.Slot, roster.RelayID) string
-	Logger   *slog.Logger
+	// Wallet returns the one that they have agreed on, or zero.
+	Wallet func(auction.Slot) eth.Address
+	Logger *slog.Logger
+
+	// passed is a page that this relay left to the other voters, since it could not read the wallet.
+	passed *auction.Slot
 }
 
 // Run takes its turns in the middle of a slot, when neither an auction nor a delivery is at its height.
@@ -76,6 +84,10 @@ func (k *Keeper) CatchUp(ctx context.Context, deadline time.Time) error {
 		return err
 	}
 	w := &writer{Keeper: k, epoch: epoch, finalRoot: root, top: top}
+	if k.passed != nil {
+		_, written := slices.BinarySearch(held, *k.passed)
+		w.withoutWallet, k.passed = !written, nil
+	}
 	for end := top; end > floor; end -= epoch {
 		if _, has := slices.BinarySearch(held, end-epoch); has {
 			continue
@@ -103,6 +115,8 @@ type writer struct {
 	*Keeper
 	epoch, top auction.Slot
 	finalRoot  auction.Hash
+	// withoutWallet is set once every voter has had a turn at reading it, and none could.
+	withoutWallet bool
 }
 
 // write follows parents, and never asks for a slot: a node that has pruned a block would call its slot empty.
@@ -113,12 +127,16 @@ func (w *writer) write(ctx context.Context, first auction.Slot, held []auction.S
 	}
 	page, end := &Page{First: first, ReadAt: final.Slot, Below: Link{Root: final.Parent, BuiltOn: final.BuiltOn}}, first+w.epoch
 	keys := slices.Concat(w.Builders(first), w.Builders(end-1), w.Builders(final.Slot))
+	next := w.depositIn(final, keys)
 	if end < w.top {
 		above, err := w.read(end)
 		if err != nil {
 			return err
 		}
 		page.Below, keys = above.Below, append(keys, above.keys()...)
+		if next = 0; len(above.Blocks) > 0 {
+			next = above.Blocks[0].Deposit
+		}
 	}
 	// A builder that the members have left stays in the books while it has stake, since a former member may spend that.
 	if at, _ := slices.BinarySearch(held, first); at > 0 {
@@ -129,10 +147,19 @@ func (w *writer) write(ctx context.Context, first auction.Slot, held []auction.S
 		keys = append(keys, below.keys()...)
 	}
 	ours, err := w.lookUp(ctx, page, final, keys)
-	if err == nil {
-		err = errors.Join(w.addBlocks(ctx, page, end, ours, keys), w.addParts(ctx, page, end))
-	}
 	if err != nil {
+		return err
+	}
+	payloads, err := w.addBlocks(ctx, page, end, ours, keys, next)
+	if err != nil {
+		return err
+	}
+	payees, err := w.addParts(ctx, page, end)
+	if err != nil {
+		return err
+	}
+	if err := w.addWallet(ctx, page, payloads, payees); err != nil && !w.withoutWallet {
+		w.passed = &first
 		return err
 	}
 	return w.Ledger.PutPage(ctx, first, page.encode())
@@ -174,11 +201,21 @@ func (w *writer) lookUp(ctx context.Context, page *Page, final beacon.FinalBlock
 	return since, nil
 }
 
-func (w *writer) addBlocks(ctx context.Context, page *Page, end auction.Slot, ours map[uint64]auction.Slot, keys []auction.PublicKey) error {
+func (w *writer) depositIn(b beacon.FinalBlock, keys []auction.PublicKey) (sum stake.Gwei) {
+	for _, d := range b.Deposits {
+		if slices.ContainsFunc(keys, func(key auction.PublicKey) bool { return w.Chain.KeyAt(b.Slot, key) == d.Key }) {
+			sum += d.Amount
+		}
+	}
+	return sum
+}
+
+// addBlocks takes the deposit of the block above the first that it reads.
+func (w *writer) addBlocks(ctx context.Context, page *Page, end auction.Slot, ours map[uint64]auction.Slot, keys []auction.PublicKey, next stake.Gwei) (kept []payload, _ error) {
 	for page.Below.Root != (auction.Hash{}) {
 		b, err := w.Chain.FinalBlock(ctx, page.Below.Root)
 		if err != nil {
-			return err
+			return nil, err
 		} else if b.Slot < page.First {
 			break
 		}
@@ -187,20 +224,22 @@ func (w *writer) addBlocks(ctx context.Context, page *Page, end auction.Slot, ou
 		if since, known := ours[b.Builder]; inGloas && known && b.Slot >= since {
 			entry.Ours, entry.Bid = true, b.Value
 		}
-		for _, d := range b.Deposits {
-			if slices.ContainsFunc(keys, func(key auction.PublicKey) bool { return w.Chain.KeyAt(b.Slot, key) == d.Key }) {
-				entry.Deposit += d.Amount
-			}
+		if inGloas && !entry.Missed && b.Slot < end && b.Slot > 0 { // genesis is built on nothing
+			kept = append(kept, payload{b.Slot, b.Payload, b.BuiltOn, next})
 		}
+		entry.Deposit = w.depositIn(b, keys)
+		next = entry.Deposit
 		if page.Below = (Link{Root: b.Parent, BuiltOn: b.BuiltOn}); b.Slot < end {
 			page.Blocks = append(page.Blocks, entry)
 		}
 	}
 	slices.Reverse(page.Blocks)
-	return nil
+	return kept, nil
 }
 
-func (w *writer) addParts(ctx context.Context, page *Page, end auction.Slot) error {
+// addParts returns the wallets that the sales paid. A relay soon forgets an earlier roster's.
+func (w *writer) addParts(ctx context.Context, page *Page, end auction.Slot) (map[auction.Slot]eth.Address, error) {
+	payees := map[auction.Slot]eth.Address{}
 	rows, credits, err := w.Ledger.Credits(ctx, page.First, end)
 	for i, row := range slices.Backward(rows) {
 		places := func(relays []roster.RelayID) (places []int) {
@@ -215,9 +254,11 @@ func (w *writer) addParts(ctx context.Context, page *Page, end auction.Slot) err
 		}
 		part := Part{Slot: row.Key.Slot, Payload: row.Rank.BlockHash, TakenBy: places(credits[i].TakenBy), ServedBy: places(credits[i].ServedBy)}
 		if paid := credits[i].Payment; paid != nil {
-			part.FromStake = &paid.FromStake
+			if part.FromStake = &paid.FromStake; paid.FromStake {
+				payees[part.Slot] = paid.Payee
+			}
 		}
 		page.Parts = append(page.Parts, part)
 	}
-	return err
+	return payees, err
 }

@@ -31,7 +31,7 @@ func (a *Amounts) add(b *Amounts) {
 	a.Deposits.Add(&a.Deposits, &b.Deposits)
 }
 
-// Line is a sale, a block of the chain that moved stake, or both.
+// Line is a sale, a block of the chain that moved stake or the wallet, or both.
 type Line struct {
 	Slot auction.Slot
 	Time time.Time
@@ -42,6 +42,8 @@ type Line struct {
 	TakenBy, ServedBy []string
 	// Difference says how the chain differs from the relays' record.
 	Difference string
+
+	wallet *Movement
 }
 
 func inWei(amount stake.Gwei) (wei uint256.Int) {
@@ -69,11 +71,12 @@ func (f *Folio) lines(page *Page) (lines []Line, _ error) {
 		} else {
 			matched[i] = true
 			line.settle(sale, part, page.Blocks[i])
+			line.checkWallet(page.Blocks[i])
 		}
 		lines = append(lines, line)
 	}
 	for i, b := range page.Blocks {
-		if !matched[i] && (b.Ours || b.Deposit > 0) {
+		if !matched[i] && (b.Ours || b.Deposit > 0 || b.Wallet != nil) {
 			lines = append(lines, unsold(b))
 		}
 	}
@@ -123,5 +126,6 @@ func unsold(b Block) Line {
 	} else if b.Ours {
 		l.Difference = "the builder's key signed a block that the relays did not deliver"
 	}
+	l.checkWallet(b)
 	return l
 }

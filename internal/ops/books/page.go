@@ -43,6 +43,17 @@ type Block struct {
 	Bid  stake.Gwei `cbor:"5,keyasint,omitzero"`
 	// Deposit is what it added to the network's stake.
 	Deposit stake.Gwei `cbor:"6,keyasint,omitzero"`
+	// Wallet is nil unless the wallet was read, and the payload changed it or took stake.
+	Wallet *Movement `cbor:"7,keyasint,omitempty"`
+}
+
+// Movement is what a payload did to the wallet.
+type Movement struct {
+	// Before and After are its balances, as big-endian wei.
+	Before []byte `cbor:"1,keyasint"`
+	After  []byte `cbor:"2,keyasint"`
+	// Refill is the next block's Deposit, which this payload sent.
+	Refill stake.Gwei `cbor:"3,keyasint,omitzero"`
 }
 
 // Part has what a slot's record said of a sale, since that may expire.

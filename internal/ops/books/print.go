@@ -132,6 +132,9 @@ func (s *Summary) document() map[string]any {
 			d[name] = map[string]string{"slot": fmt.Sprint(b.Slot), "stake_eth": inEther(new(inWei(b.Stake)))}
 		}
 	}
+	if w := &s.Wallet; w.Balance != nil {
+		d["wallet_eth"], d["wallet_slot"] = inEther(w.Balance), fmt.Sprint(w.Slot)
+	}
 	entered := []map[string]string{}
 	for _, e := range s.Entries {
 		for _, b := range e.Entered {
@@ -150,6 +153,9 @@ func (s *Summary) sentences() string {
 	if s.Opening != nil {
 		fmt.Fprintf(&text, "The chain had the stake at %s ETH in slot %d, and %s in slot %d, before the bids that it had yet to take.\n",
 			inEther(new(inWei(s.Opening.Stake))), s.Opening.Slot, inEther(new(inWei(s.Closing.Stake))), s.Closing.Slot)
+	}
+	if w := &s.Wallet; w.Balance != nil {
+		fmt.Fprintf(&text, "The chain had the wallet at %s ETH after slot %d.\n", inEther(w.Balance), w.Slot)
 	}
 	for _, e := range s.Entries {
 		for _, b := range e.Entered {

@@ -29,6 +29,7 @@ type Summary struct {
 	// Entries are those of its balances that have a builder for the first time.
 	Entries     []Balance
 	Differences []Difference
+	Wallet      WalletCheck
 	// Unread counts the slots whose page is missing. None of their sales is in the statement.
 	Unread auction.Slot
 
@@ -56,6 +57,7 @@ func Read(ctx context.Context, admin, from, to string, visit func(*Line)) (*Summ
 			s.enter(&part.sheets[i], visit)
 		}
 	}
+	s.differ(s.Wallet.UncheckedFrom, s.Wallet.difference())
 	return s, ctx.Err()
 }
 
@@ -135,6 +137,7 @@ func (s *Summary) enter(sheet *worked, visit func(*Line)) {
 		if line := &sheet.lines[i]; s.has(line.Slot) {
 			s.Total.add(&line.Amounts)
 			s.differ(line.Slot, line.Difference)
+			s.Wallet.add(line)
 			visit(line)
 		}
 	}

@@ -44,6 +44,7 @@ var errUnaudited = auction.Refuse(auction.Unavailable, "this relay has yet to re
 type Chain interface {
 	BidBlock(context.Context, auction.Hash) (beacon.BidBlock, error)
 	BuilderAfter(context.Context, beacon.BidBlock, auction.PublicKey) (beacon.Builder, error)
+	FinalizedNext(context.Context, auction.Hash) (uint64, error)
 }
 
 // Books is a relay's copy of the network's stake.Book.
@@ -116,6 +117,9 @@ func (a *Accounts) Open(opening auction.Opening) {
 	maps.DeleteFunc(a.audits, func(key auction.Key, _ *audit) bool { return key.Slot+keptSlots < au.key.Slot })
 	a.audits[au.key] = au
 	go a.run(au)
+	if entry := a.id.entry(ours); entry == nil || entry.Status != beacon.Active { // a relay that has just started has no entry
+		go a.foresee(au.key, au.subject())
+	}
 }
 
 func (a *Accounts) run(au *audit) {

@@ -32,7 +32,8 @@ type Identity struct {
 	Policy func(auction.Slot) (_ *config.Policy, agreed bool)
 
 	// entries has what the chain last said of each builder, by key.
-	entries sync.Map
+	entries     sync.Map
+	activations activations
 	// held and signers have the relay's keys.
 	held    atomic.Pointer[config.BuilderKeys]
 	signers sync.Map
@@ -68,7 +69,7 @@ func (id *Identity) stake(slot auction.Slot) (wallet eth.Address, maxBid eth.Gwe
 	return wallet, 0
 }
 
-// Builder returns the builder to bid as in a slot.
+// Builder returns the builder to bid as in a slot. In its first, that may hold on only some parents: see checkActive.
 func (id *Identity) Builder(slot auction.Slot) (eth.OnChainBuilder, error) {
 	policy, builder := id.policy(slot), id.Keys(slot)
 	if err := id.checkKeys(policy, slot); err != nil {
@@ -77,8 +78,8 @@ func (id *Identity) Builder(slot auction.Slot) (eth.OnChainBuilder, error) {
 	if id.isUnlisted(slot) {
 		return builder, errUnlisted
 	}
-	switch entry := id.entry(policy.OnChainBuilder); {
-	case entry != nil && entry.Status == beacon.Active:
+	switch activates, entry := id.activatesIn(slot), id.entry(policy.OnChainBuilder); {
+	case entry != nil && (entry.Status == beacon.Active || entry.Status == beacon.Pending && activates):
 		builder.Index = entry.Index
 	case entry != nil:
 		return builder, fmt.Errorf("the chain has builder %s as %s, not active", builder.Key.Public(), entry.Status)
@@ -157,7 +158,7 @@ func (id *Identity) WhyNotServe(slot auction.Slot) error {
 	return nil
 }
 
-// WhyNotReady is WhyNotServe for the present. As the builder changes, a relay that can sell only as the new one must take that one's bids.
+// WhyNotReady is WhyNotServe for the present. As the builder changes or turns active, a relay that can sell only as the new one must take that one's bids.
 func (id *Identity) WhyNotReady(now auction.Slot) error {
 	if id.canSellAsNext(now) {
 		return nil
@@ -167,14 +168,14 @@ func (id *Identity) WhyNotReady(now auction.Slot) error {
 
 func (id *Identity) canSellAsNext(now auction.Slot) bool {
 	present, next := id.policy(now).OnChainBuilder, id.policy(now+1).OnChainBuilder
-	return next != nil && (present == nil || present.Key != next.Key) && id.Network.InGloas(now) && id.WhyNotServe(now+1) == nil
+	return next != nil && (present == nil || present.Key != next.Key || id.activatesIn(now+1)) && id.Network.InGloas(now) && id.WhyNotServe(now+1) == nil
 }
 
 // IsPending reports whether a slot lacks only the finality of its builder's deposit, which no operator can hasten.
 func (id *Identity) IsPending(slot auction.Slot) bool {
 	policy := id.policy(slot)
 	entry := id.entry(policy.OnChainBuilder)
-	return entry != nil && entry.Status == beacon.Pending && id.checkKeys(policy, slot) == nil && id.checkOwner(slot) == nil
+	return entry != nil && entry.Status == beacon.Pending && !id.activatesIn(slot) && !id.activatesIn(slot+1) && id.checkKeys(policy, slot) == nil && id.checkOwner(slot) == nil
 }
 
 // Status returns Gloas's first slot, if it is scheduled, and what would stop the relay from bidding in it.

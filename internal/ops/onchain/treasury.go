@@ -136,8 +136,8 @@ func (t *Treasury) confirmBook(maxAge time.Duration) error {
 
 // WhyNotSign is a second opinion on a bid that another relay may have admitted, by what this one knows.
 func (t *Treasury) WhyNotSign(key auction.Key, header *eth.SignedBuilderBid) error {
-	if !header.Staked {
-		return nil
+	if err := t.id.checkActive(key); err != nil || !header.Staked {
+		return err
 	}
 	var account *stake.Account
 	for _, au := range t.find(func(au *audit) bool { return au.key == key }) {

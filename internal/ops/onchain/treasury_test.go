@@ -50,6 +50,10 @@ func (branch) BuilderAfter(_ context.Context, _ beacon.BidBlock, key auction.Pub
 	return beacon.Builder{Index: 3, Status: beacon.Active, Deposit: beacon.Deposit{Balance: stake.Reserve + 100}}, nil
 }
 
+func (branch) FinalizedNext(context.Context, auction.Hash) (uint64, error) {
+	return 0, errors.New("no fork choice")
+}
+
 // sales has the slots for which this relay has a row, and those for which only a quorum has. Relays stored the bid of each slot in bid.
 type sales struct{ here, elsewhere, bid []auction.Slot }
 
@@ -72,7 +76,7 @@ type relay struct {
 }
 
 // startRelays starts three voters that may bid 80 gwei at a time, each with a beacon node.
-func startRelays(t *testing.T, nodes ...branch) (relays []relay) {
+func startRelays[Node onchain.Chain](t *testing.T, nodes ...Node) (relays []relay) {
 	t.Helper()
 	peers := replicatedtest.New(t, []roster.Member{{ID: 0, Voter: true}, {ID: 1, Region: 1, Voter: true}, {ID: 2, Region: 2, Voter: true}})
 	for i, node := range nodes {
@@ -178,7 +182,7 @@ func TestARelayWithNoSimulatorTakesNoBidWhereStakeIsBid(t *testing.T) {
 }
 
 func TestTheMembersMayRuleOutTrustInAnyFork(t *testing.T) {
-	r := startRelays(t, nil, nil, nil)[0]
+	r := startRelays[branch](t, nil, nil, nil)[0]
 	r.id.Network, r.Simulated = ethtest.Network(eth.Fulu, time.Now(), 12*time.Second), false
 	require.Nil(t, r.Screen(&eth.SignedTrace{Slot: 1}))
 	r.MayTrust = func() bool { return false }
@@ -204,7 +208,7 @@ func TestSettingsThatAreNotAgreedBackNoStakeAndSpoilNoAuction(t *testing.T) {
 }
 
 func TestARelayThatLacksTheParentAsksItsPeers(t *testing.T) {
-	relays := startRelays(t, nil, nil, missedOnce)
+	relays := startRelays[branch](t, nil, nil, missedOnce)
 	a := relays[0].on(1)
 	require.ErrorContains(t, relays[0].admit(a, 1), "yet to read")
 	relays[2].on(1)
@@ -213,7 +217,7 @@ func TestARelayThatLacksTheParentAsksItsPeers(t *testing.T) {
 }
 
 func TestOnlyTheFirstBidsWaitForAnAuditThatNeverEnds(t *testing.T) {
-	r := startRelays(t, nil, nil, nil)[0]
+	r := startRelays[branch](t, nil, nil, nil)[0]
 	a, start := r.on(1), time.Now()
 	const bids = 10
 	for range bids {

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"math/big"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -25,7 +26,8 @@ func BenchmarkAYearsStatement(b *testing.B) {
 	l := ledger.WithSales(b, 365*7200, blockHash, func(first auction.Slot) []byte {
 		page := books.Page{First: first, ReadAt: first + 64, Relays: []string{"us-east-1", "eu-west-2", "tokyo-3"}}
 		for slot := first; slot < first+32; slot++ {
-			page.Blocks = append(page.Blocks, books.Block{Slot: slot, Payload: blockHash(slot), Ours: true, Bid: 3e7})
+			paid := &books.Movement{Before: big.NewInt(5e18).Bytes(), After: new(big.Int).SetUint64(5e18 + 3e16 + uint64(slot)).Bytes()}
+			page.Blocks = append(page.Blocks, books.Block{Slot: slot, Payload: blockHash(slot), Ours: true, Bid: 3e7, Wallet: paid})
 			page.Parts = append(page.Parts, books.Part{Slot: slot, Payload: blockHash(slot), FromStake: new(true), TakenBy: []int{0}, ServedBy: []int{0, 1, 2}})
 		}
 		encoded, _ := cbor.Marshal(page)

@@ -1,0 +1,120 @@
+package books
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/holiman/uint256"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/stake"
+	"github.com/tollgate-relay/tollgate/internal/ops/refill"
+)
+
+// Execution is a relay's simulators, which are execution nodes.
+type Execution interface {
+	Balance(ctx context.Context, of eth.Address, block auction.Hash) (*big.Int, error)
+}
+
+// payload is one that the chain kept.
+type payload struct {
+	slot          auction.Slot
+	hash, builtOn auction.Hash
+	// refill is what the next block added to the stake. A deposit is sent in one payload, and counts from the block after.
+	refill stake.Gwei
+}
+
+// addWallet notes what each payload did to the wallet, or changes nothing. Payees are the wallets that sales paid, by slot.
+func (w *writer) addWallet(ctx context.Context, page *Page, payloads []payload, payees map[auction.Slot]eth.Address) error {
+	type reading struct {
+		of    eth.Address
+		after auction.Hash
+	}
+	read, moves := map[reading]*big.Int{}, map[auction.Slot]*Movement{}
+	for _, p := range payloads {
+		wallet := cmp.Or(payees[p.slot], w.Wallet(p.slot))
+		if wallet == (eth.Address{}) {
+			continue
+		} else if w.Execution == nil {
+			return errors.New("this relay has no simulator to read the wallet's balance from")
+		}
+		before, after := reading{wallet, p.builtOn}, reading{wallet, p.hash}
+		for _, r := range []reading{before, after} {
+			if read[r] == nil {
+				var err error
+				if read[r], err = w.Execution.Balance(ctx, r.of, r.after); err != nil {
+					return err
+				}
+			}
+		}
+		moves[p.slot] = &Movement{Before: read[before].Bytes(), After: read[after].Bytes(), Refill: p.refill}
+	}
+	for i := range page.Blocks {
+		b := &page.Blocks[i]
+		if m := moves[b.Slot]; m != nil && (b.Bid > 0 || string(m.Before) != string(m.After)) {
+			b.Wallet = m
+		}
+	}
+	return nil
+}
+
+// differsFrom says how a payload's effect on the wallet is not its takings, less any refill and that refill's gas.
+func (m *Movement) differsFrom(takings *uint256.Int) string {
+	var want, got, gap uint256.Int
+	want.Add(want.SetBytes(m.Before), takings)
+	if got.SetBytes(m.After); got.Gt(&want) {
+		return fmt.Sprintf("the wallet has %s ETH more than the block's takings explain", inEther(gap.Sub(&got, &want)))
+	}
+	gap.Sub(&want, &got)
+	if sent := inWei(m.Refill); m.Refill > 0 && !gap.Lt(&sent) { // or else somebody else made the deposit
+		if gap.Sub(&gap, &sent); !gap.Gt(new(inWei(refill.MaxFee))) {
+			return ""
+		}
+	}
+	if gap.IsZero() {
+		return ""
+	}
+	return fmt.Sprintf("the wallet has %s ETH less than the block's takings and refills explain", inEther(&gap))
+}
+
+// checkWallet sets a line's takings against its block.
+func (l *Line) checkWallet(b Block) {
+	if l.wallet = b.Wallet; b.Wallet == nil {
+		return
+	} else if difference := b.Wallet.differsFrom(&l.Takings); l.Difference == "" {
+		l.Difference = difference
+	} else if difference != "" {
+		l.Difference += ", and " + difference
+	}
+}
+
+// WalletCheck is what a statement's lines say of the wallet.
+type WalletCheck struct {
+	// Balance is the chain's figure after Slot, the last in which it changed. It is nil if none did.
+	Balance *uint256.Int
+	Slot    auction.Slot
+	// Unchecked are the takings for which no balance was read, and UncheckedFrom the slot of the first.
+	Unchecked     uint256.Int
+	UncheckedFrom auction.Slot
+}
+
+func (c *WalletCheck) add(l *Line) {
+	if l.wallet != nil {
+		c.Balance, c.Slot = new(uint256.Int).SetBytes(l.wallet.After), l.Slot
+		return
+	} else if c.Unchecked.IsZero() {
+		c.UncheckedFrom = l.Slot
+	}
+	c.Unchecked.Add(&c.Unchecked, &l.Takings)
+}
+
+func (c *WalletCheck) difference() string {
+	if c.Unchecked.IsZero() {
+		return ""
+	}
+	return fmt.Sprintf("%s ETH of takings from here on are unchecked, since no simulator gave the wallet's balance", inEther(&c.Unchecked))
+}
