@@ -17,6 +17,7 @@ func (n *network) awaitEnvelope(t *testing.T, bid ethtest.PayloadBid, by time.Ti
 
 // In each case the proposer sends its block only to the chain.
 func TestAnEnvelopeFollowsFromWhatTheNodesHold(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		habit string
 		// late keeps the block from the relays' nodes until attestations are due, and down has every relay miss it.

@@ -12,6 +12,7 @@ import (
 )
 
 func TestAGloasAuctionOutlastsARestartOfEveryRelayUnlessItsPayloadIsLeftOut(t *testing.T) {
+	t.Parallel()
 	for name, events := range map[string]string{"kept": `[]`, "left out": `[{kind="withheld_payload",slot=2,at="-6s"}]`} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=12s", "chain.events="+events)

@@ -16,6 +16,7 @@ import (
 
 // No client answers the envelope with 400. The proposer sends its block only to the chain.
 func TestAnInvalidGloasPayloadWinsOneSlotAndGetsNoRow(t *testing.T) {
+	t.Parallel()
 	for name, client := range map[string]string{"a mix of clients": `""`, "every node answers 200": "prysm"} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s", "chain.head_after=200ms", "chain.client="+client)

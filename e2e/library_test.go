@@ -26,6 +26,7 @@ func TestProposerOnARealClientLibrary(t *testing.T) {
 	l := library(filepath.Join(t.TempDir(), "gobuilderclient"))
 	output, err := exec.CommandContext(t.Context(), "go", "-C", "gobuilderclient", "build", "-buildvcs=false", "-o", string(l)).CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	t.Parallel() // only now, so that the compiler runs beside no network
 
 	for _, fork := range []string{"electra", "fulu"} {
 		t.Run(fork, func(t *testing.T) {

@@ -24,6 +24,7 @@ type object = map[string]any
 
 func TestProposerOnLodestar(t *testing.T) {
 	needLodestar(t)
+	t.Parallel()
 	for fork, registrationFormat := range map[string]string{"electra": "json", "fulu": "ssz"} {
 		t.Run(fork, func(t *testing.T) {
 			// Long slots leave time for Node.js to start on a busy machine.

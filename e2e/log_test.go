@@ -13,6 +13,7 @@ import (
 )
 
 func TestARelayServesWhateverBecomesOfItsLogsReader(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(t *testing.T, reader, writer *os.File){
 		"stalled": func(t *testing.T, _, writer *os.File) {
 			require.NoError(t, writer.SetWriteDeadline(time.Now().Add(time.Second)))

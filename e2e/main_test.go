@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/tollgate-relay/tollgate/internal/relay"
@@ -61,6 +62,8 @@ func buildAndRun(m *testing.M) error {
 			return err
 		}
 	}
+	// The kernel would write the compiler's output back half a minute later, and hold up the relays' own syncs.
+	syscall.Sync()
 	m.Run()
 	return nil
 }

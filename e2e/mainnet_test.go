@@ -17,6 +17,7 @@ import (
 
 // The relays have no simulator. The fee recipient is a contract that turns plain transfers away.
 func TestAnExecutedBlockThatPaysThroughTheForwarderIsDeliveredOnMainnetsSpec(t *testing.T) {
+	t.Parallel()
 	for _, fork := range []eth.Fork{eth.Fulu, eth.Gloas} {
 		t.Run(fork.String(), func(t *testing.T) {
 			s := quietScenario(t, "chain.fork="+fork.String(), "chain.slot_length=12s", "chain.head_after=6s")

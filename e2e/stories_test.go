@@ -14,6 +14,7 @@ import (
 )
 
 func TestAnotherBuildersBidForTheSameBlockIsUnsold(t *testing.T) {
+	t.Parallel()
 	for cause, change := range map[string]func(*gloas.ExecutionPayloadBid){
 		"from elsewhere":      func(bid *gloas.ExecutionPayloadBid) { bid.BuilderIndex++ },
 		"built its own block": func(bid *gloas.ExecutionPayloadBid) { bid.BuilderIndex = math.MaxUint64 },

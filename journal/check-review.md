@@ -1134,3 +1134,11 @@ That reader changed one test, which awaits another: `TestManyReadersOfLargeBidsA
 - `TestACoopCrossesTheForkWithNoRestartAndRefillsItsStake` sells its three slots one slot sooner, from the first in which the builder is active. It then spends from the wallet, and demands that the statement names that and not the refill.
 - The scripted chain takes a bid in that slot, as the spec does. It used to refuse one until a block showed the builder active.
 - `TestTheBooksMatchTheChainAndAPoolCanAuditItsSlots` also demands the wallet's balance. The unit tests of `ops/books` have a wallet, and so do the pages of `BenchmarkAYearsStatement`.
+
+## A shorter CI (awaits a second reader)
+
+- `TestMutantsAreCaught` compiles its mutants into one build, and picks one by a variable (`mutation_weave_test.go`). The seven that change a constant still get a build each. Stories, seeds and the lines that count as a catch are the same.
+- It now runs a package's tests in that package's folder, and also demands that they pass with no mutant.
+- `TestNoDateIsRefusedWhenARegionIsCutOffAsABidIsStored` plays the same seeds in eight parts, each of which must have no split or refusal.
+- 48 tests of the simulator and eight of `e2e` gained `t.Parallel`. Nearly all had cases that were parallel already.
+- `.ci/run` runs `lab/aging`, which has a fake clock, beside the compilers.

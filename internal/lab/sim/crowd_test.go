@@ -46,6 +46,7 @@ func TestACrowdShutsOutNoBetterBuilder(t *testing.T) {
 }
 
 func TestNoBidOfACrowdComesBack(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]func(story){
 		"every relay crashes": func(s story) {
 			s.runFor(2500 * ms)
@@ -91,6 +92,7 @@ func TestNoBidOfACrowdComesBack(t *testing.T) {
 
 // One voter with a whole checkpoint would make good what the rest had lost. So there are few, and they crash after different numbers of votes.
 func TestNoBidOfACrowdComesBackFromCheckpointsThatContinueOthers(t *testing.T) {
+	t.Parallel()
 	three := shape{slotDuration: 12 * time.Second, linkPercent: 100}
 	for site := range 3 {
 		three.regions = append(three.regions, region{site: site, voters: 1, followers: 1})

@@ -134,6 +134,7 @@ func (w *world) askAll(key auction.Key, struck group, t *tally) {
 
 // The notices need a second page, so for a round trip no reply makes the far voter fresh. Bids that it merges meanwhile fall due early.
 func TestAFloodOfNoticesCostsAFarVoterNoDate(t *testing.T) {
+	t.Parallel()
 	for _, simulation := range []time.Duration{0, 200 * ms, 300 * ms} {
 		t.Run(simulation.String(), func(t *testing.T) {
 			floodAFarVoter(t, simulation, func(s story, key auction.Key) { s.poll(in(2), key, func(*relay, host.Answer) {}) })

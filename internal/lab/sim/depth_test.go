@@ -12,6 +12,7 @@ import (
 )
 
 func TestNoHeaderIsServedUntilAReorgsDepthIsKnown(t *testing.T) {
+	t.Parallel()
 	for name, heard := range map[string]bool{"from its events": true, "after a gap in the stream": false} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s story) {
@@ -58,6 +59,7 @@ func TestARelayThatMissedAReorgServesNothingUntilItsNodeHasAnswered(t *testing.T
 }
 
 func TestANodeThatGivesNoHeadersIsBelievedOnHowDeepItsReorgWent(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*world, *relay, time.Duration){
 		"it denies its blocks": (*world).denyBlocks, "it drops the stream": (*world).breakStream,
 	} {

@@ -90,6 +90,7 @@ func TestAHealedLinkIsUsedAgain(t *testing.T) {
 }
 
 func TestAVoterWithNoLinkOutOfItsRegionUsesItsFollowers(t *testing.T) {
+	t.Parallel()
 	for name, dead := range map[string]group{"with a quorum elsewhere": in(), "and is needed for a quorum": in(euWest, euNorth)} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s story) {

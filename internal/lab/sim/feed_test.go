@@ -28,6 +28,7 @@ func TestRestartsLeaveAWrongNodeInTheMinority(t *testing.T) {
 }
 
 func TestAReorgLeavesNoAuctionOnAWrongRoot(t *testing.T) {
+	t.Parallel()
 	for name, root := range map[string]func(parent) auction.Hash{
 		"that no block has":   func(parent) auction.Hash { return auction.Hash{0xff} },
 		"of the block before": func(p parent) auction.Hash { return p.parent.root },
@@ -81,6 +82,7 @@ func (s story) openInGloas() (full, empty auction.Key) {
 
 // The relay has left one twin by its own feed, and the other by the quorum's. Either may have the lower key.
 func TestARelayThatMissedAReorgBackToATwinSendsItsBidsElsewhere(t *testing.T) {
+	t.Parallel()
 	for _, turns := range []int{1, 2} {
 		t.Run("", func(t *testing.T) {
 			tell(t, func(s story) {
@@ -232,6 +234,7 @@ func TestAMinorityOfFastMachinesMovesNobodysWindow(t *testing.T) {
 
 // A node that denies its blocks cannot say which of two hashes is the payload, so its relay has only a doubt to go by.
 func TestAWrongRootHidesNoWithheldPayload(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ rightFirst, everywhere, unlent bool }{
 		"in place of the right one":                           {},
 		"after the right one":                                 {rightFirst: true},

@@ -43,6 +43,7 @@ func TestABidThatOnlyAFormerVoterHasIsNeverDenied(t *testing.T) {
 
 // Relay 4 is dead throughout. It is needed only if a voter of the first roster has lost bids.
 func TestANewVotersEmptyDiskHasLostNothing(t *testing.T) {
+	t.Parallel()
 	for name, damaged := range map[string]bool{"intact": false, "damaged": true} {
 		t.Run(name, func(t *testing.T) {
 			w := smallCoop(t)

@@ -37,6 +37,7 @@ func (s story) checkInThePresent() {
 }
 
 func TestNeitherMostClocksNorMostNodesTakeTheNetworkToAFarSlot(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ clocks, nodes group }{
 		"all clocks and one region's nodes": {everyone, in(usEast)},
 		"all nodes":                         {only(), everyone},

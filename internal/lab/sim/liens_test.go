@@ -96,6 +96,7 @@ func TestARosterThatIsMakingWayTakesNoPledge(t *testing.T) {
 }
 
 func TestCollateralIsSpentOnceThoughTheVoterInCommonLosesItsDisk(t *testing.T) {
+	t.Parallel()
 	for _, how := range []damage{wipe, rollBack} {
 		t.Run(string(how), func(t *testing.T) {
 			tellOfThree(t, func(s story) {

@@ -26,13 +26,19 @@ func (m mutant) path(t *testing.T) string {
 	return path
 }
 
-// source returns the mutant's file, with the rule removed.
-func (m mutant) source(t *testing.T) string {
+func (m mutant) original(t *testing.T) string {
 	t.Helper()
 	source, err := os.ReadFile(m.path(t))
 	require.NoError(t, err)
-	require.Equal(t, 1, strings.Count(string(source), m.old), "point the mutant at where the rule now is in %s", m.file)
-	return strings.Replace(string(source), m.old, m.new, 1)
+	return string(source)
+}
+
+// source returns the mutant's file, with the rule removed.
+func (m mutant) source(t *testing.T) string {
+	t.Helper()
+	source := m.original(t)
+	require.Equal(t, 1, strings.Count(source, m.old), "point the mutant at where the rule now is in %s", m.file)
+	return strings.Replace(source, m.old, m.new, 1)
 }
 
 // TestMutantsAreCaught compiles and runs them.

@@ -99,6 +99,7 @@ func (s story) askAmidNotices(count, perSecond int) (refusal error) {
 }
 
 func TestABurstOfNoticesStopsNoSale(t *testing.T) {
+	t.Parallel()
 	for _, count := range []int{300, 1000, 3000, 8000} {
 		t.Run(fmt.Sprint(count), func(t *testing.T) {
 			tellInSlotsOf(t, 6*time.Second, func(s story) { require.NoError(t, s.askAmidNotices(count, math.MaxInt)) })

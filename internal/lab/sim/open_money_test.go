@@ -10,6 +10,7 @@ import (
 
 // To the protocol a change-over is a restart, and a cut between the relays of the two releases.
 func TestAnEarlyHeaderIsDeliveredAcrossAChangeOver(t *testing.T) {
+	t.Parallel()
 	for name, strike := range map[string]func(s story, at *relay){
 		"the restart is slow": func(s story, _ *relay) {
 			for _, r := range s.relays {

@@ -53,6 +53,7 @@ func (s story) splitByACut(entry *relay, cutOff group, bothWays bool, after, spa
 
 // The others take the issuer for dead, and prove the lower bid. It has the higher in its register when it comes back.
 func TestOneWinnerThoughAnIssuerStampsWhileItIsCutOff(t *testing.T) {
+	t.Parallel()
 	for _, who := range []string{"voter", "follower", "region"} {
 		t.Run(who, func(t *testing.T) {
 			tell(t, func(s story) {
@@ -116,6 +117,7 @@ func TestOneWinnerThoughAnEntryRelayIsCutOffWhileItSimulates(t *testing.T) {
 
 // The receipts of the first try still count, so the entry relay's word alone makes the bid visible.
 func TestOneWinnerThoughARefusedBidIsSentAgain(t *testing.T) {
+	t.Parallel()
 	for _, region := range []roster.Region{usEast, euNorth, tokyo} {
 		for _, c := range []struct {
 			simulation time.Duration

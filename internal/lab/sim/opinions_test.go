@@ -87,6 +87,7 @@ func TestNoBlockIsSignedForOnOneSimulatorsWord(t *testing.T) {
 
 // Runs that are not even may differ by 50 ms.
 func TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting(t *testing.T) {
+	t.Parallel()
 	for even, after := range map[bool]time.Duration{true: 50 * ms, false: 100 * ms} {
 		t.Run(after.String(), func(t *testing.T) {
 			tellOfStake(t, func(s story, key auction.Key) {
@@ -117,6 +118,7 @@ func TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting(t *testing.T) {
 }
 
 func TestStakeIsSoldThoughTheSecondOpinionFails(t *testing.T) {
+	t.Parallel()
 	for name, strike := range map[string]func(s story) (passedOnlyBy roster.Regions){
 		"the nearest region refuses the block": func(story) roster.Regions { return roster.Regions(0).With(euWest).With(usEast) },
 		"it has just died": func(s story) roster.Regions {

@@ -115,6 +115,7 @@ func TestARosterThatEveryRelayDroppedDuringItsVoteTakesOver(t *testing.T) {
 }
 
 func TestAChangeThatIsTakenBackDuringItsVoteNeedsNoOperator(t *testing.T) {
+	t.Parallel()
 	for name, instead := range map[string]func(w *world, first *membership.File) *membership.File{
 		"withdrawn": func(_ *world, first *membership.File) *membership.File { return first },
 		"corrected": func(w *world, first *membership.File) *membership.File {

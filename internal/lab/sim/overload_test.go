@@ -89,11 +89,13 @@ func sellUnder(t *testing.T, shortage Shortage, bytes int) (breach error) {
 }
 
 func TestASlotSellsOnSlowDisksAndTheNextIsAsFastAsEver(t *testing.T) {
+	t.Parallel()
 	t.Run("they share 60 MB a second", func(t *testing.T) { assert.NoError(t, sellUnder(t, Shortage{VolumeMB: 60}, payloadBytes)) })
 	t.Run("each sync takes 100 ms", func(t *testing.T) { assert.NoError(t, sellUnder(t, Shortage{Sync: 100 * ms}, payloadBytes)) })
 }
 
 func TestASlotSellsOnFullCoresOrInterfacesAndTheNextIsAsFastAsEver(t *testing.T) {
+	t.Parallel()
 	t.Run("too few cores", func(t *testing.T) { assert.NoError(t, sellUnder(t, Shortage{CoreShare: 8}, payloadBytes)) })
 	t.Run("100 Mbit a second", func(t *testing.T) { assert.NoError(t, sellUnder(t, Shortage{Mbit: 100}, 1_000_000)) })
 	t.Run("200 Mbit a second", func(t *testing.T) { assert.NoError(t, sellUnder(t, Shortage{Mbit: 200}, 2_000_000)) })

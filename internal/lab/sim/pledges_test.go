@@ -32,6 +32,7 @@ func (s story) deliversWithout(away *relay, signed *block) {
 }
 
 func TestAPledgedBlockIsDeliveredWithoutTheNextRostersQuorum(t *testing.T) {
+	t.Parallel()
 	for _, restart := range []bool{false, true} {
 		t.Run(fmt.Sprint("restart=", restart), func(t *testing.T) {
 			tellOfThree(t, func(s story) {

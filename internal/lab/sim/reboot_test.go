@@ -24,6 +24,7 @@ func (w *world) rebootQuorum(before, away time.Duration) {
 
 // The auction that is open as they boot is lost: see twins_test.go.
 func TestAQuorumThatRebootsSellsTheNextAuction(t *testing.T) {
+	t.Parallel()
 	for name, away := range map[string]time.Duration{"every voter": 0, "a bare quorum": never} {
 		for _, before := range []time.Duration{1990 * ms, 1000 * ms, 600 * ms, 400 * ms, 200 * ms, 100 * ms} {
 			t.Run(fmt.Sprint(name, " ", before, " before it"), func(t *testing.T) { smallCoop(t).rebootQuorum(before, away) })

@@ -44,6 +44,7 @@ func (s story) recordedOnly(b *bid) {
 }
 
 func TestTheRecordIsNotAValueBidAfterARelayDied(t *testing.T) {
+	t.Parallel()
 	for name, dead := range map[string]func(story) group{
 		"a follower":  func(s story) group { return only(s.follower(euWest)) },
 		"a voter":     func(s story) group { return only(s.voters(euWest)[0]) },
@@ -82,6 +83,7 @@ func (s story) askToSign(r *relay, q headers.Query) (answer *host.Answer) {
 
 // Nobody hears from the relay once the higher bid exists, but it hears of that bid while it is still fresh.
 func TestTheRecordIsWhatARelayServedAfterItWasLastHeard(t *testing.T) {
+	t.Parallel()
 	for name, wei := range map[string]uint64{"a raise": 3000, "a tie, which needs no note": 1000} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s story) { s.recordsInTheEnd(s.serveUnheard(wei)) })
@@ -194,6 +196,7 @@ var restartsOfAll = map[string]func(story){
 }
 
 func TestTheRecordIsTheSignedValueThoughEveryRelayHasRestarted(t *testing.T) {
+	t.Parallel()
 	for name, restart := range restartsOfAll {
 		t.Run(name, func(t *testing.T) {
 			tellInSlotsOf(t, 14*time.Second, func(s story) {
@@ -229,6 +232,7 @@ func TestTheRecordIsMadeThoughEveryRelayCrashesOnceTheBlockIsOut(t *testing.T) {
 
 // The other relays see just what they would if the better bid had failed its simulation, so its entry relay must not serve it.
 func TestTheRecordIsTheSignedValueThoughOnlyADeadRelayKnewItToBeValid(t *testing.T) {
+	t.Parallel()
 	t.Run("a raise", func(t *testing.T) { tell(t, func(s story) { s.loseTheOnlyWitness(s.bidEarly(), 3000) }) })
 	t.Run("a tie, which needs no note", func(t *testing.T) {
 		tell(t, func(s story) {
@@ -300,6 +304,7 @@ func (s story) statesAValue() bool {
 }
 
 func TestTheValueIsStatedIfNoOtherWasServed(t *testing.T) {
+	t.Parallel()
 	t.Run("as every relay says", func(t *testing.T) {
 		tellInSlotsOf(t, 6*time.Second, func(s story) {
 			s.recordsInTheEnd(s.lowerOneBlock(false))

@@ -11,6 +11,7 @@ func (w *world) copiesOf(b *bid) int {
 
 // Two of five voters are wiped. An old bid is down to one copy, and far more new ones than 2 s can move are down to two.
 func TestTheLastCopyOfAnOldBidIsRepairedFirst(t *testing.T) {
+	t.Parallel()
 	for name, slots := range map[string]int{"on the same page": 0, "on another page": 6} {
 		t.Run(name, func(t *testing.T) {
 			w := movingCoop(t, 1, 5, 1, 1)

@@ -26,6 +26,7 @@ func (s story) signAndLoseVerdict(flaw *auction.Refusal) *block {
 }
 
 func TestABlockThatLostItsSlotToARivalHoldsNoCollateral(t *testing.T) {
+	t.Parallel()
 	for name, rejected := range map[string]bool{"published": false, "rejected": true} {
 		t.Run(name, func(t *testing.T) {
 			tellOfThree(t, func(s story) {
@@ -86,6 +87,7 @@ func TestALienStandsIfTheRivalBlockHasTheSamePayload(t *testing.T) {
 
 // The valid block is imported, which before Gloas does not show that it paid.
 func TestASoldBlockIsRunAgainIfItsVerdictDiesWithItsRelay(t *testing.T) {
+	t.Parallel()
 	for name, flaw := range map[string]*auction.Refusal{"valid": nil, "invalid": reverts} {
 		t.Run(name, func(t *testing.T) {
 			tellOfThree(t, func(s story) {
@@ -132,6 +134,7 @@ func TestALienThatACutOffVoterTookEndsIfItsBlockHasPassed(t *testing.T) {
 }
 
 func TestALienIsSettledFromDiskLongAfterItsSlot(t *testing.T) {
+	t.Parallel()
 	for name, flaw := range map[string]*auction.Refusal{"valid": nil, "invalid": reverts} {
 		t.Run(name, func(t *testing.T) {
 			tellOfThree(t, func(s story) {

@@ -30,6 +30,7 @@ func TestAPledgedBlockIsDeliveredInASecondThoughEveryRelayHasJustRestarted(t *te
 }
 
 func TestAShortSlotMakesRoomOnlyForATimelyBlock(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		beforeLate time.Duration
 		delivered  bool

@@ -13,6 +13,7 @@ import (
 
 // Proposers ask each region for stake from when the better of two bids has its first opinion, until after it is saved.
 func TestStakeIsSoldThoughOnlyOneRegionsSimulatorIsQuick(t *testing.T) {
+	t.Parallel()
 	for _, lag := range []time.Duration{0, 700 * ms} {
 		t.Run(lag.String(), func(t *testing.T) {
 			tellOfStake(t, func(s story, key auction.Key) {

@@ -124,6 +124,7 @@ func TestNobodyStandsByWhileARegionIsLost(t *testing.T) {
 }
 
 func TestStandbysUnderFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		result := Run(standbysFrom+seed%2*pledgingFrom+seed, Trace{})
 		require.Empty(t, result.Violations, "seed %d", result.Seed)

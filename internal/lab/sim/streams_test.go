@@ -58,6 +58,7 @@ func (s story) streamReplacements(key auction.Key, simulation time.Duration, ste
 
 // Each run takes the mean of those that the next test draws.
 func TestStreamsSendOverFiveValuesWhileRunsAreEven(t *testing.T) {
+	t.Parallel()
 	for _, simulation := range []time.Duration{150 * ms, 375 * ms} {
 		t.Run(simulation.String(), func(t *testing.T) {
 			tellOfAPledger(t, func(s story, key auction.Key) {
@@ -72,6 +73,7 @@ func TestStreamsSendOverFiveValuesWhileRunsAreEven(t *testing.T) {
 }
 
 func TestStreamsFollowABuilderThatReplacesFasterThanItIsSimulated(t *testing.T) {
+	t.Parallel()
 	for _, simulation := range []time.Duration{200 * ms, 500 * ms} {
 		for _, step := range []int{1, -1} {
 			t.Run(fmt.Sprint(simulation, step), func(t *testing.T) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -44,11 +45,17 @@ func loseAsABidIsStored(t *testing.T, seed uint64, sites, voters, lost int, got 
 func TestNoDateIsRefusedWhenARegionIsCutOffAsABidIsStored(t *testing.T) {
 	t.Parallel()
 	for _, voters := range []int{1, 3} {
-		got := &tally{}
-		for seed := range uint64(400 / voters) {
-			loseAsABidIsStored(t, seed, 5, voters, 1, got)
+		const parts = 4 // so that the suite does not end with this test on one core
+		for part := range uint64(parts) {
+			t.Run(fmt.Sprintf("%d voters a region, part %d", voters, part), func(t *testing.T) {
+				t.Parallel()
+				got := &tally{}
+				for seed := part; seed < uint64(400/voters); seed += parts {
+					loseAsABidIsStored(t, seed, 5, voters, 1, got)
+				}
+				assert.Zero(t, got.split+got.refused, "%v", got)
+			})
 		}
-		assert.Zero(t, got.split+got.refused, "%d voters a region: %v", voters, got)
 	}
 }
 

@@ -50,6 +50,7 @@ func TestAGloasBidThatOnlyADeadRelayKnewToBeValidIsDeliveredAndRecorded(t *testi
 }
 
 func TestASpoiltTwinThatNobodyWithdrewIsNotRecorded(t *testing.T) {
+	t.Parallel()
 	for name, builder := range map[string]int{"of the same trace": honestBuilders, "of a builder that wins ties": honestBuilders - 1} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s story) {

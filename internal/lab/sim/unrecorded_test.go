@@ -134,6 +134,7 @@ func TestABlockIsRecordedThoughNoDiskSyncsBeforeAllLosePower(t *testing.T) {
 
 // The block is on the chain through another relay, so only a guess from the chain could list it.
 func TestABlockSoldElsewhereHasNoRow(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(story){
 		"after one reboot and a cut":    func(s story) { s.partition(in(euWest, euNorth), time.Minute) },
 		"after one reboot and restarts": func(s story) { stopping(crash).strike(s.world, in(euWest, euNorth), ms) },

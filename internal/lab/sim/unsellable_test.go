@@ -18,6 +18,7 @@ import (
 )
 
 func TestAPledgeThatMayNoLongerBeSoldGivesWayToTheNextBest(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(story, *bid){
 		"the collateral is lowered": func(s story, _ *bid) { s.lodge(secured, 99) },
 		"it failed under another sequence": func(s story, b *bid) {
@@ -73,6 +74,7 @@ func (s story) requireWinner(b *bid) {
 }
 
 func TestABidInDoubtIsPassedOverAndThenStandsAgain(t *testing.T) {
+	t.Parallel()
 	for name, doubt := range doubts {
 		t.Run(name, func(t *testing.T) {
 			tellInSlotsOf(t, 12*time.Second, func(s story) {
@@ -90,6 +92,7 @@ func TestABidInDoubtIsPassedOverAndThenStandsAgain(t *testing.T) {
 }
 
 func TestAFirmBidThatFallsInDoubtDuringItsSimulationIsRefused(t *testing.T) {
+	t.Parallel()
 	for name, doubt := range doubts {
 		t.Run(name, func(t *testing.T) {
 			tellInSlotsOf(t, 12*time.Second, func(s story) {

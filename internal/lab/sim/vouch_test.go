@@ -92,6 +92,7 @@ func TestNothingIsServedOnAParentThatADeepReorgTookWhileNobodyListened(t *testin
 }
 
 func TestNothingIsServedOnAPayloadThatWasWithheldWhileEveryRelayWasDown(t *testing.T) {
+	t.Parallel()
 	for name, buildless := range map[string]bool{"nodes build blocks": false, "they do not": true} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s story) {
@@ -184,6 +185,7 @@ func (s story) misname() (wrong auction.Key) {
 }
 
 func TestAnAuctionThatOnlyEverNamedAnAncestorGoesWithItsParent(t *testing.T) {
+	t.Parallel()
 	for _, down := range []group{only(), everyone} {
 		t.Run("", func(t *testing.T) {
 			tell(t, func(s story) {
@@ -268,6 +270,7 @@ func (s story) leave() (first auction.Key) {
 }
 
 func TestAParentThatCameBackUnheardIsNotCalledAbandonedHoweverLongTheNodesAreAway(t *testing.T) {
+	t.Parallel()
 	for name, restarted := range map[string]group{"all restart": everyone, "most restart": in(usEast, usWest, euWest), "none restarts": only()} {
 		t.Run(name, func(t *testing.T) {
 			tellInSlotsOf(t, 6*time.Second, func(s story) {
@@ -322,6 +325,7 @@ func TestAParentThatStaysAwayIsCalledAbandonedOnceTheNodesAreHeardAgain(t *testi
 }
 
 func TestAParentIsNotCalledUnknownForWantOfAQuorumsWord(t *testing.T) {
+	t.Parallel()
 	for name, prepare := range map[string]func(story) auction.Key{
 		"only its own node is back": func(s story) auction.Key {
 			first := s.leave()

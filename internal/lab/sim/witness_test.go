@@ -11,6 +11,7 @@ import (
 )
 
 func TestAVoterThatMissedAChangeMakesUpAQuorum(t *testing.T) {
+	t.Parallel()
 	for _, how := range []damage{crash, powerLoss, rollBack, wipe} {
 		t.Run(string(how), func(t *testing.T) {
 			w := smallCoop(t)
