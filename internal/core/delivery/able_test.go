@@ -11,7 +11,8 @@ import (
 
 type nodeless struct{ soundNode }
 
-func (nodeless) FeedVouches() bool   { return false }
+func (nodeless) FeedVouches() bool { return false }
+
 func (nodeless) FeedConnected() bool { return false }
 
 // hears tells the bench what the voters of each region can do.
@@ -41,7 +42,7 @@ func TestNoHeaderIsSignedThatCannotBeDelivered(t *testing.T) {
 		{[]message.Abilities{down, down, down}, false, false},
 	} {
 		for b, signs := range map[*bench]bool{newBench(): c.before, newGloasBench(0): c.gloas} {
-			b.node = nodeless{}
+			b.Node = nodeless{}
 			b.hears(c.regions...)
 			require.Equal(t, signs, b.WhyNotDeliver(key.Slot) == nil, c)
 		}

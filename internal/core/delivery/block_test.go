@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/release"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
@@ -15,8 +16,8 @@ func TestAnotherValidatorsBlockClaimsOnlyItsOwnTurn(t *testing.T) {
 	b := newBench()
 	other := auction.Opening{Key: auction.Key{Slot: key.Slot, Attributes: auction.Hash{2}}, Proposer: auction.PublicKey{7}}
 	b.step(func() {
-		b.window.Open(auction.Opening{Key: key})
-		b.window.Open(other)
+		b.Window.Open(auction.Opening{Key: key})
+		b.Window.Open(other)
 		b.Receive(host.Direct(1), &message.Claim{Slot: key.Slot, Proposer: other.Proposer, Root: decoy.Root})
 	})
 	require.True(t, b.Claimed(other.Key))
@@ -33,7 +34,7 @@ func TestEachRequestHasItsOwnDeadline(t *testing.T) {
 	b.step(func() { b.Deliver(2, onChain, false, 0) })
 	b.runFor(300 * ms)
 	b.step(func() { b.Published(job, auction.Broadcast, "") })
-	require.Equal(t, []host.Answer{{Request: 1, Refusal: undelivered}, {Request: 2, Bid: bidOf(1)}}, emitted[host.Answer](b))
+	require.Equal(t, []host.Answer{{Request: 1, Refusal: release.Undelivered}, {Request: 2, Bid: bidOf(1)}}, emitted[host.Answer](b))
 }
 
 func TestASignedBlocksPayloadIsPinned(t *testing.T) {
@@ -65,12 +66,12 @@ func TestABlockIsNotCalledRejectedWhileANodeHasItInHand(t *testing.T) {
 		if round >= 3 {
 			b.step(func() { b.Published(job, auction.Unproven, "it has not answered") })
 		}
-		b.fromVoters(job.news(auction.Rejected, ""))
-		b.runFor(submitPause)
+		b.fromVoters(job.News(auction.Rejected, ""))
+		b.runFor(release.SubmitPause)
 	}
 	require.Empty(t, emitted[host.Answer](b))
 	b.step(func() { b.Published(job, auction.Broadcast, "") })
-	b.runFor(headStart)
+	b.runFor(release.HeadStart)
 	require.Equal(t, []host.Answer{{Request: 1, Bid: bidOf(1)}}, emitted[host.Answer](b))
 }
 
@@ -84,7 +85,7 @@ func TestASilentPeerDoesNotEndTheTriesAtARejectedBlock(t *testing.T) {
 			b.step(func() { b.Published(job, auction.Rejected, "") })
 		}
 		for _, id := range b.Roster.AllVoters()[:6] {
-			b.step(func() { b.Receive(host.Direct(id), job.news(auction.Rejected, "")) })
+			b.step(func() { b.Receive(host.Direct(id), job.News(auction.Rejected, "")) })
 		}
 		b.runFor(100 * ms)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/release"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -20,7 +21,7 @@ func newCrowdBench() *bench {
 	b := newBench().asVoter()
 	b.AttestationsDue = func(auction.Slot) time.Duration { return 3 * time.Second }
 	b.PayloadDue = func(auction.Slot) time.Duration { return 6 * time.Second }
-	b.step(func() { b.window.Ensure(key) })
+	b.step(func() { b.Window.Ensure(key) })
 	const able = message.Answers | message.Publishes
 	up := message.Presence{Voters: [roster.MaxVotersPerRegion]message.Abilities{able, able, able}}
 	b.Peers.Heard(3, &message.State{Asked: b.Stamp(), Presence: []message.Presence{up, up, up}}, b.Now)
@@ -32,7 +33,7 @@ func TestVotersDoNotAllAskTheSameHolder(t *testing.T) {
 	for seed := range uint64(20) {
 		b := newCrowdBench()
 		b.Random = rand.New(rand.NewPCG(seed, 0))
-		_, record := b.window.Learn(bidOf(1))
+		_, record := b.Window.Learn(bidOf(1))
 		record.AddHolders([]roster.RelayID{3, 4, 5})
 		b.sees(true)
 		asked[b.fetchedFrom()[0]] = true
@@ -53,11 +54,11 @@ func TestSlowNodesHaveAVoterPassOnTheBlockAndFailedOnesItsPayload(t *testing.T) 
 	b.sees(true)
 	b.prepare()
 	b.grant(onChain)
-	b.runFor(publishPatience)
+	b.runFor(release.PublishPatience)
 	require.Len(t, sent[*message.SignedBlock](b), 3, "one for each region")
 	require.Empty(t, emitted[host.SendPayload](b))
 
 	b.step(func() { b.Published(b.releases()[0], auction.Unreachable, "") })
-	b.runFor(publishPatience)
+	b.runFor(release.PublishPatience)
 	require.Len(t, emitted[host.SendPayload](b), 3)
 }

@@ -1,132 +1,120 @@
 // Package delivery turns a proposer's signed block into a published one, and reads saved bids back.
 //
-// A signed block (block.go) goes through five steps. Its bid is located (locate.go). The slot is
-// claimed from a quorum (claim.go, keep.go) while the payload is fetched (fetch.go). Beacon nodes publish
-// the block (publish.go, submit.go, spread.go). The proposer is answered, and the bid recorded (record.go, offers.go, sale.go).
-// From Gloas on a beacon node must hold the block before it is claimed (vet.go), and it may also be found
-// on the chain (watch.go). How late a block came limits what is done for it (deadline.go).
-// A payload that no node imports gets no record, and costs its builder (trial.go, suspect.go).
+// It only routes events and fixes the order of work. The rules are in its parts, each of which opens with its invariant.
+// A part imports only those above it in this list:
+//
+//	env       what they share
+//	locate    finds a block's bids, and fetches a payload
+//	readback  gives a builder its own bid
+//	claims    lets one signed block have each proposer's turn
+//	offers    notes which headers were given out
+//	blame     decides whether a sold payload was invalid
+//	record    works out a sold block's row for the data API
+//	release   takes a signed block to the beacon nodes, and answers the proposer
 package delivery
 
 import (
-	"cmp"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/blame"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/claims"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/env"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/locate"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/offers"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/readback"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/record"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/release"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
-	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
-// Node is what delivery needs of the other parts.
-type Node interface {
-	// Vote reports whether this relay may vote in a slot, and if so notes that it has.
-	Vote(auction.Slot) bool
-	// Vouches reports whether this voter knows all that its votes in a slot have helped to decide.
-	Vouches(auction.Slot) bool
-	// Witnessed reports whether this voter still has every copy that it took in a slot.
-	Witnessed(auction.Slot) bool
-	// Inherited reports whether a slot belongs to an earlier roster, and Fenced whether it may belong to a later one.
-	Inherited(auction.Slot) bool
-	Fenced(auction.Slot) bool
-	// FeedConnected reports whether one of this relay's beacon nodes is up.
-	FeedConnected() bool
-	// FeedVouches reports whether such a node could show that another relay's block is public.
-	FeedVouches() bool
-	TellFollowers(message.Message)
-}
-
 // Deliverer is one relay's part in delivery: for its own clients, and as its peers' voter, holder and publisher.
 type Deliverer struct {
-	*host.Host
-	window              *window.Window
-	node                Node
-	startedAt, nextLook time.Duration
-	// Lodged, if set, says whether a bid can have stood on collateral.
-	Lodged func(*auction.Rank) trust.Lodging
-	// firstOnSale is the slot that was on sale when this run first heard from a beacon node.
-	firstOnSale *auction.Slot
-
-	slots map[auction.Slot]*slotState
-
-	blocks      []*block
-	readBacks   []*readBack
-	recordings  []*recording
-	submissions []*submission
-	unrecorded  []*unrecorded
-}
-
-// slotState is what a relay remembers of a slot while that is in the window.
-type slotState struct {
-	// claims has one for each proposer. Two branches of the chain may give a slot to different validators.
-	claims map[auction.PublicKey]*claim
-	// announcements are for the marked bids that this relay is to serve, by ID.
-	announcements map[auction.Hash]*announcement
-	// accounts are by block hash.
-	accounts map[auction.Hash]*account
-	// sightings are the blocks that this relay's beacon nodes have had.
-	sightings []Sighting
+	*env.Env
+	*locate.Locator
+	*readback.Reader
+	*claims.Book
+	*offers.Notes
+	*blame.Judge
+	*record.Recorder
+	*release.Releaser
 }
 
 // New returns a Deliverer that remembers nothing.
 func New(h *host.Host, w *window.Window, node Node) *Deliverer {
-	return &Deliverer{
-		Host: h, window: w, node: node, startedAt: h.Now,
-		slots: map[auction.Slot]*slotState{},
-	}
-}
-
-// slot returns a slot's state for changing. Changes to a slot that has left the window are lost.
-func (d *Deliverer) slot(slot auction.Slot) *slotState {
-	s := d.slots[slot]
-	if s == nil {
-		s = &slotState{claims: map[auction.PublicKey]*claim{}, announcements: map[auction.Hash]*announcement{}, accounts: map[auction.Hash]*account{}}
-		if slot >= d.window.Oldest() {
-			d.slots[slot] = s
-		}
-	}
-	return s
+	e := &env.Env{Host: h, Window: w, Node: node}
+	d := &Deliverer{Env: e, Locator: &locate.Locator{Env: e}, Book: claims.New(e)}
+	d.Reader = readback.New(e, d.Locator)
+	d.Notes = offers.New(e, d.Book)
+	d.Judge = blame.New(e, d.Locator, d.Book)
+	d.Recorder = record.New(e, d.Locator, d.Book)
+	d.Releaser = release.New(e, d.Locator, d.Book, d.Notes, d.Judge, d.Recorder)
+	return d
 }
 
 // Forget drops the slots that have left the window.
 func (d *Deliverer) Forget() {
-	d.keepUnrecorded()
-	maps.DeleteFunc(d.slots, func(slot auction.Slot, _ *slotState) bool { return slot < d.window.Oldest() })
+	d.KeepUnrecorded()
+	d.Book.Forget()
+	d.Notes.Forget()
+	d.Judge.Forget()
+	d.Releaser.Forget()
 }
-
-// HeardChain takes a beacon node's word on which slot is on sale. Only the first counts.
-func (d *Deliverer) HeardChain(onSale auction.Slot) { d.firstOnSale = cmp.Or(d.firstOnSale, &onSale) }
 
 // Tasks counts the work in hand.
-func (d *Deliverer) Tasks() int {
-	return len(d.blocks) + len(d.readBacks) + len(d.recordings) + len(d.submissions)
-}
+func (d *Deliverer) Tasks() int { return d.Releaser.Tasks() + d.Reader.Tasks() + d.Recorder.Tasks() }
 
 // Tick takes every task as far as it can go. Each event that bears on one ends with it.
 func (d *Deliverer) Tick() {
 	d.followSales()
-	d.unrecorded = slices.DeleteFunc(d.unrecorded, d.lookAgain)
-	d.blocks = slices.DeleteFunc(d.blocks, d.advanceBlock)
-	d.readBacks = slices.DeleteFunc(d.readBacks, d.advanceReadBack)
-	d.recordings = slices.DeleteFunc(d.recordings, d.advanceRecording)
-	d.submissions = slices.DeleteFunc(d.submissions, d.advanceSubmission)
-	d.watch()
+	d.Retry()
+	d.TickBlocks()
+	d.Reader.Tick()
+	d.Recorder.Tick()
+	d.TickNodes()
+}
+
+// Deliver starts on a proposer's signed block.
+func (d *Deliverer) Deliver(id host.RequestID, signed SignedBlock, reveal bool, transit time.Duration) {
+	if d.Releaser.Deliver(id, signed, reveal, transit) {
+		d.Tick()
+	}
+}
+
+// ReadBack starts on a builder's request for its own bid.
+func (d *Deliverer) ReadBack(request host.RequestID, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey, nth int) {
+	if d.Reader.ReadBack(request, slot, blockHash, builder, nth) {
+		d.Tick()
+	}
+}
+
+// Sighted takes one node's answer to a Look.
+func (d *Deliverer) Sighted(news Sighting) {
+	d.Releaser.Sighted(news)
+	d.Tick()
+}
+
+// Published reports how a Publish went.
+func (d *Deliverer) Published(job Publish, verdict auction.Verdict, detail string) {
+	if d.Releaser.Published(job, verdict, detail) {
+		d.Tick()                                                                                                   // a block of this relay's own has a search to record from
+		d.RecordOnImport(env.Turn{Slot: job.Slot, Proposer: job.Proposer}, job.Root, job.Bid, nil, auction.Span{}) // if not, the relay that asked may yet crash
+	}
 }
 
 // Receive handles a peer's message, if it is one of delivery's.
 func (d *Deliverer) Receive(from host.Route, m message.Message) {
 	switch m := m.(type) {
 	case *message.Locate:
-		d.Emit(Lookup{Locate: *m, asker: from})
+		d.Emit(Lookup{Locate: *m, Asker: from})
 	case *message.Valid:
 		d.Vouched(&m.Bid)
 	case *message.Serving:
-		d.onServing(from, m)
+		d.OnServing(from, m)
 	case *message.Noted:
-		d.onNoted(from.Peer, m)
+		d.OnNoted(from.Peer, m)
 	case *message.Fetch:
 		reply := &message.Fetched{ReadBack: m.ReadBack}
 		d.SendPayload(from, m.Ref, reply, host.UrgencyOf(reply))
@@ -134,29 +122,31 @@ func (d *Deliverer) Receive(from host.Route, m message.Message) {
 			d.Send(from, &message.Sending{Ref: m.Ref})
 		}
 	case *message.Sending:
-		d.onSending(from.Peer, m.Ref)
+		d.OnSending(from.Peer, m.Ref)
 	case *message.Claim:
-		d.onClaim(from, m)
+		d.OnClaim(from, m)
 	case *message.Claimed:
 		d.MergeClaim(*m)
 	case *message.SignedBlock:
-		signed := SignedBlock{Key: m.Key, Proposer: m.Proposer, BlockHash: m.BlockHash, Seal: m.Seal, Root: m.Root, Bytes: m.Bytes, Worth: m.Worth}
-		_, _ = d.admit(signed) // the sender answers the proposer
+		d.OnSignedBlock(m)
 		d.Tick()
 	case *message.Located:
-		d.onLocated(from, m)
+		d.Releaser.OnLocated(from, m)
+		d.Reader.OnLocated(from, m)
+		d.Recorder.OnLocated(from, m)
+		d.Judge.OnLocated(from, m)
 		d.Tick()
 	case *message.ClaimVote:
-		d.onClaimVote(from.Peer, m)
+		d.OnClaimVote(from.Peer, m)
 		d.Tick()
 	case *message.Published:
-		d.onPublished(from.Peer, m)
+		d.OnPublished(from.Peer, m)
 		d.Tick()
 	case *message.Testimony:
-		d.onTestimony(from.Peer, m)
+		d.OnTestimony(from.Peer, m)
 		d.Tick()
 	case *message.PublishFor:
-		d.submit(from, Publish{PublishFor: *m})
+		d.Submit(from, Publish{PublishFor: *m})
 	}
 }
 
@@ -164,9 +154,27 @@ func (d *Deliverer) Receive(from host.Route, m message.Message) {
 func (d *Deliverer) ReceivePayload(from host.Route, m message.Message, bid *auction.Bid) {
 	switch m := m.(type) {
 	case *message.Fetched:
-		d.onFetched(bid)
+		d.Releaser.OnFetched(bid)
+		d.Reader.OnFetched(bid)
 		d.Tick()
 	case *message.PublishFor:
-		d.submit(from, Publish{PublishFor: *m, Bid: bid})
+		d.Submit(from, Publish{PublishFor: *m, Bid: bid})
 	}
+}
+
+// LookedUp reports the bids that a Lookup found on disk, and the one recorded as delivered, if any.
+func (d *Deliverer) LookedUp(lookup Lookup, onDisk, staged []*auction.Bid, delivered auction.Hash) {
+	reply := d.ReplyTo(lookup, onDisk, staged, delivered)
+	d.Tell(reply)
+	d.Send(lookup.Asker, reply)
+}
+
+// Examined reports how an Examine went.
+func (d *Deliverer) Examined(job Examine, verdict auction.Verdict) {
+	if job.Late || job.Slot < d.Window.Oldest() {
+		d.ExaminedLate(job.Root, verdict)
+	} else {
+		d.Testify(job, verdict)
+	}
+	d.Tick()
 }

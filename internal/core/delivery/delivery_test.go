@@ -7,6 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/blame"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/env"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/locate"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/readback"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/release"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -38,14 +43,21 @@ func guessOf(wei byte, root auction.Hash) Delivered {
 // soundNode may always vote.
 type soundNode struct{}
 
-func (soundNode) Vote(auction.Slot) bool        { return true }
-func (soundNode) Vouches(auction.Slot) bool     { return true }
-func (soundNode) Witnessed(auction.Slot) bool   { return true }
-func (soundNode) Inherited(auction.Slot) bool   { return false }
-func (soundNode) Fenced(auction.Slot) bool      { return false }
+func (soundNode) Vote(auction.Slot) bool { return true }
+
+func (soundNode) Vouches(auction.Slot) bool { return true }
+
+func (soundNode) Witnessed(auction.Slot) bool { return true }
+
+func (soundNode) Inherited(auction.Slot) bool { return false }
+
+func (soundNode) Fenced(auction.Slot) bool { return false }
+
 func (soundNode) TellFollowers(message.Message) {}
-func (soundNode) FeedVouches() bool             { return true }
-func (soundNode) FeedConnected() bool           { return true }
+
+func (soundNode) FeedVouches() bool { return true }
+
+func (soundNode) FeedConnected() bool { return true }
 
 // bench is one follower as its slot starts. The test plays every other relay.
 type bench struct {
@@ -129,23 +141,11 @@ func sent[M message.Message](b *bench) (found []M) {
 	return found
 }
 
-func TestTheHeadStartLeavesTimeForTheReply(t *testing.T) {
-	for name, c := range map[string]struct{ published, transit, want time.Duration }{
-		"nearby":            {100 * ms, 10 * ms, 500 * ms},
-		"a region away":     {100 * ms, 600 * ms, 400 * ms},
-		"feigning distance": {100 * ms, time.Hour, 200 * ms},
-		"published slowly":  {650 * ms, 600 * ms, 700 * ms},
-	} {
-		r := request{at: time.Minute, transit: c.transit}
-		require.Equal(t, r.at+c.want, r.revealAt(r.at+c.published), name)
-	}
-}
-
 func TestABlockOfOtherAttributesClaimsNothing(t *testing.T) {
 	b := newBench()
 	b.step(func() { b.Deliver(1, SignedBlock{Key: key.Bare()}, true, 0) })
 	b.votersHold(message.Located{}, bidOf(1))
-	require.Equal(t, []host.Answer{{Request: 1, Refusal: mismatch}}, emitted[host.Answer](b))
+	require.Equal(t, []host.Answer{{Request: 1, Refusal: release.Mismatch}}, emitted[host.Answer](b))
 	require.Empty(t, sent[*message.Claim](b))
 	require.Empty(t, sent[*message.Fetch](b))
 }
@@ -165,10 +165,10 @@ func TestVerdicts(t *testing.T) {
 		job := b.claimAndFetch(bidOf(1))
 		b.step(func() { b.Published(job, verdict, "") })
 		b.fromVoters(&message.Published{Slot: key.Slot, Root: job.Root, Verdict: verdict})
-		b.runFor(submitPause)
+		b.runFor(release.SubmitPause)
 		b.step(func() { b.Published(job, verdict, "") })
 		b.fromVoters(&message.Published{Slot: key.Slot, Root: job.Root, Verdict: verdict})
-		b.runFor(slotDuration - submitPause - closingTime)
+		b.runFor(slotDuration - release.SubmitPause - blame.ClosingTime)
 		b.testify(verdict, b.Roster.AllVoters()...)
 		b.supply()
 		b.runFor(slotDuration)
@@ -181,11 +181,11 @@ func TestVerdicts(t *testing.T) {
 func TestNodesThatNeverVouchAreNotFlooded(t *testing.T) {
 	b := newBench()
 	job := b.claimAndFetch(bidOf(1))
-	for answered := 0; b.Now < b.blocks[0].giveUpAt-10*ms; b.runFor(10 * ms) {
+	for answered := 0; b.Now < b.SlotStart(key.Slot)+env.DeliveryLimit-10*ms; b.runFor(10 * ms) {
 		for ; answered < len(emitted[Publish](b)); answered++ {
 			b.step(func() { b.Published(job, auction.Unproven, "") })
 		}
-		b.step(func() { b.submit(host.Direct(1), job) })
+		b.step(func() { b.Submit(host.Direct(1), job) })
 	}
 	require.InDelta(t, 7, len(emitted[Publish](b)), 1)
 }
@@ -193,9 +193,9 @@ func TestNodesThatNeverVouchAreNotFlooded(t *testing.T) {
 func TestNewsOfAPublicationOutranksAQuorumsRejection(t *testing.T) {
 	b := newBench()
 	job := b.claimAndFetch(bidOf(1))
-	b.runFor(submitPause)
+	b.runFor(release.SubmitPause)
 	b.fromVoters(&message.Published{Slot: key.Slot, Root: job.Root, Verdict: auction.Rejected})
-	b.runFor(rejectAfter - submitPause - ms)
+	b.runFor(release.RejectAfter - release.SubmitPause - ms)
 	b.step(func() {
 		b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{job.Root}, Published: true, Imported: []auction.Hash{job.Root}})
 	})
@@ -209,15 +209,15 @@ func TestEarlyRejectionsAloneRejectNothing(t *testing.T) {
 	b := newBench()
 	job := b.claimAndFetch(bidOf(1))
 	b.fromVoters(&message.Published{Slot: key.Slot, Root: job.Root, Verdict: auction.Rejected})
-	b.runFor(deliveryLimit)
-	require.Equal(t, []host.Answer{{Request: 1, Refusal: undelivered}}, emitted[host.Answer](b))
+	b.runFor(env.DeliveryLimit)
+	require.Equal(t, []host.Answer{{Request: 1, Refusal: release.Undelivered}}, emitted[host.Answer](b))
 }
 
 func TestASilentHolderOfTwoBidsIsNotAskedTwiceBeforeAnotherIs(t *testing.T) {
 	b := newBench()
 	b.step(func() { b.Deliver(1, SignedBlock{Key: key}, true, 0) })
 	b.votersHold(message.Located{}, bidOf(1), bidOf(2))
-	b.runFor(2 * fetchSlack)
+	b.runFor(2 * locate.FetchSlack)
 	require.Equal(t, []roster.RelayID{0, 1, 2}, b.fetchedFrom())
 }
 
@@ -256,7 +256,7 @@ func TestASlowReadBackAsksFewHolders(t *testing.T) {
 	b := newBench()
 	b.step(func() { b.ReadBack(1, key.Slot, auction.Hash{}, auction.PublicKey{}, 0) })
 	b.votersHold(message.Located{}, bidOf(1))
-	b.runFor(readBackLimit)
+	b.runFor(readback.ReadBackLimit)
 	require.GreaterOrEqual(t, len(sent[*message.Fetch](b)), 3, "a holder may be dead")
 	require.LessOrEqual(t, len(sent[*message.Fetch](b)), 6, "each sends the whole payload")
 	require.Zero(t, b.Tasks())
@@ -281,7 +281,7 @@ func TestAForwardedBlockIsClaimedAndGoesNoFurther(t *testing.T) {
 		b.Receive(host.Direct(3), &message.Located{Locate: *sent[*message.Locate](b)[0], OnDisk: []auction.Bid{*bidOf(1)}})
 	})
 	require.NotEmpty(t, sent[*message.Claim](b))
-	b.runFor(deliveryLimit)
+	b.runFor(env.DeliveryLimit)
 	require.Empty(t, sent[*message.SignedBlock](b))
 	require.Empty(t, emitted[host.Answer](b))
 	require.Zero(t, b.Tasks())
@@ -290,7 +290,7 @@ func TestAForwardedBlockIsClaimedAndGoesNoFurther(t *testing.T) {
 // A peer whose window lags repeats such a claim in every reply.
 func TestAClaimFromBeforeTheWindowWakesNothing(t *testing.T) {
 	b := newBench()
-	b.window.Ensure(auction.Key{Slot: 9})
+	b.Window.Ensure(auction.Key{Slot: 9})
 	b.Woke()
 	b.MergeClaim(message.Claimed{Slot: 1, Roots: []auction.Hash{{1}}, Published: true})
 	require.Empty(t, b.Claims())

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/locate"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -31,7 +32,7 @@ func TestASilentHoldersRegionWaitsItsTurn(t *testing.T) {
 	b := newBench()
 	b.step(func() { b.Deliver(1, SignedBlock{Key: key}, true, 0) })
 	b.confirm(3, 4, 5, 6, 7)
-	b.runFor(b.patience(host.Direct(3)))
+	b.runFor(b.Patience(host.Direct(3)))
 	require.Equal(t, []roster.RelayID{3, 6}, b.fetchedFrom())
 }
 
@@ -39,9 +40,9 @@ func TestAHolderThatStillConfirmsItsCopyGoesFirst(t *testing.T) {
 	b := newBench()
 	b.step(func() { b.Deliver(1, SignedBlock{Key: key}, true, 0) })
 	b.confirm(3, 4, 5)
-	b.runFor(locateRetry)
+	b.runFor(locate.Retry)
 	b.confirm(5)
-	b.runFor(fetchSlack)
+	b.runFor(locate.FetchSlack)
 	require.Equal(t, []roster.RelayID{3, 5}, b.fetchedFrom())
 }
 
@@ -64,7 +65,7 @@ func TestAHolderWhoseCopyIsNoLongerWantedIsNotAsked(t *testing.T) {
 		b.step(func() { b.Receive(host.Direct(id), staged) })
 	}
 	b.confirm(6) // the valid body, further away
-	b.runFor(3 * b.patience(host.Direct(6)))
+	b.runFor(3 * b.Patience(host.Direct(6)))
 	require.Equal(t, roster.RelayID(3), b.fetchedFrom()[0])
 	require.Contains(t, b.fetchedFrom(), roster.RelayID(6))
 	require.NotContains(t, b.fetchedFrom(), roster.RelayID(4))

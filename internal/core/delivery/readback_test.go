@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/readback"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
@@ -30,7 +31,7 @@ func TestNoPlaceIsGivenByRepliesThatMayLackBids(t *testing.T) {
 		b := newBench()
 		b.step(func() { b.ReadBack(1, key.Slot, bidOf(1).Rank.BlockHash, bidOf(1).Rank.Builder, 1) })
 		b.votersHold(message.Located{Sure: true, Partial: partial}, bidOf(1))
-		b.runFor(2 * choosePatience)
+		b.runFor(2 * readback.ChoosePatience)
 		require.Equal(t, partial, len(sent[*message.Fetch](b)) == 0)
 	}
 }
@@ -63,8 +64,8 @@ func awaitAnotherHolder(t *testing.T, readers int, staysUp bool) time.Duration {
 }
 
 func TestAReadBackAsksAnotherHolderIfTheOneThatIsSendingFails(t *testing.T) {
-	for _, readers := range []int{1, 5, maxReadBacks} {
-		require.Greater(t, awaitAnotherHolder(t, readers, true), sendPatience, "its copy may be damaged")
+	for _, readers := range []int{1, 5, readback.MaxReadBacks} {
+		require.Greater(t, awaitAnotherHolder(t, readers, true), readback.SendPatience, "its copy may be damaged")
 		require.Less(t, awaitAnotherHolder(t, readers, false), 500*ms, "it is dead")
 	}
 }

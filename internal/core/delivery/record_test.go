@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/locate"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/record"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -35,13 +37,13 @@ func recordAfterWipes() []Delivered {
 	b, signed := newBench(), SignedBlock{Key: key, Root: auction.Hash{9}}
 	b.step(func() { b.Deliver(1, signed, false, 0) })
 	wiped := &message.Located{Locate: *sent[*message.Locate](b)[0], OnDisk: []auction.Bid{*bidOf(1)}}
-	for _, id := range slices.Concat(b.Roster.AllVoters(), b.followers()) {
+	for _, id := range slices.Concat(b.Roster.AllVoters(), b.Followers()) {
 		b.step(func() { b.Receive(host.Direct(id), wiped) })
 	}
 	b.grant(signed)
 	b.step(func() { b.ReceivePayload(host.Direct(0), &message.Fetched{}, bidOf(1)) })
 	b.step(func() { b.Published(emitted[Publish](b)[0], auction.Broadcast, "") })
-	b.runFor(2 * recordPatience)
+	b.runFor(2 * record.RecordPatience)
 	return emitted[Delivered](b)
 }
 
@@ -64,7 +66,7 @@ func TestAValueInDoubtIsStatedOnceVotersWithTheirDisksAreBack(t *testing.T) {
 	for id := range roster.RelayID(6) {
 		b.step(func() { b.Receive(host.Direct(id), wiped) })
 	}
-	b.runFor(2 * recordPatience)
+	b.runFor(2 * record.RecordPatience)
 	require.Equal(t, []Delivered{guessOf(1, auction.Hash{9})}, emitted[Delivered](b))
 	b.effects = nil
 	b.runFor(3 * slotDuration)
@@ -90,23 +92,16 @@ func TestAStagedCopysValueIsGivenOnlyIfSomethingShowsThatItWasOffered(t *testing
 		b := standingIn(c.sale)
 		b.Lodged = func(*auction.Rank) trust.Lodging { return trust.Within }
 		b.votersHold(message.Located{WholeDisk: true, Staged: []auction.Bid{*c.staged}})
-		b.runFor(2 * recordPatience)
+		b.runFor(2 * record.RecordPatience)
 		require.Equal(t, []Delivered{c.want}, emitted[Delivered](b), name)
 	}
-}
-
-func TestADiskVouchesOnlyForSlotsThatOpenedAfterItsRefill(t *testing.T) {
-	for refilledAt, want := range map[auction.Slot]bool{0: true, 7: true, 8: false, 11: false} {
-		require.Equal(t, want, (&Lookup{Locate: message.Locate{Slot: 10}, RefilledAt: &refilledAt}).wholeDisk(), refilledAt)
-	}
-	require.False(t, (&Lookup{}).wholeDisk())
 }
 
 func TestARunThatBeganInASlotsBiddingDoesNotRememberItThoughClocksArePutBack(t *testing.T) {
 	b := newBench()
 	b.HeardChain(key.Slot)
 	b.step(func() {
-		b.LookedUp(Lookup{Locate: message.Locate{Slot: key.Slot}, asker: host.Direct(0)}, nil, nil, auction.Hash{})
+		b.LookedUp(Lookup{Locate: message.Locate{Slot: key.Slot}, Asker: host.Direct(0)}, nil, nil, auction.Hash{})
 	})
 	require.True(t, b.RanSinceOpening(key.Slot))
 	require.False(t, sent[*message.Located](b)[0].Remembers)
@@ -120,7 +115,7 @@ func (b *bench) answerAgain(t *testing.T, reply message.Located, regions ...rost
 	require.NotEmpty(t, emitted[Lookup](b), "the voter has given up")
 	b.step(func() { b.LookedUp(emitted[Lookup](b)[0], nil, nil, auction.Hash{}) })
 	b.regionsReply(reply, regions...)
-	b.runFor(recordPatience + locateRetry)
+	b.runFor(record.RecordPatience + locate.Retry)
 	return emitted[Delivered](b)
 }
 
@@ -137,7 +132,7 @@ func (b *bench) regionsReply(reply message.Located, regions ...roster.Region) {
 func TestAValueInDoubtIsStatedOnceVotersCanVouch(t *testing.T) {
 	b, one := standingIn(KeptSale{}), []auction.Bid{*bidOf(1)}
 	b.regionsReply(message.Located{OnDisk: one, Partial: true}, 0, 1, 2)
-	b.runFor(recordLimit + locateRetry)
+	b.runFor(record.RecordLimit + locate.Retry)
 	require.Equal(t, []Delivered{guessOf(1, auction.Hash{9})}, emitted[Delivered](b))
 	require.Equal(t, []Delivered{sureOf(1, auction.Hash{9})}, b.answerAgain(t, message.Located{OnDisk: one, WholeDisk: true}, 0, 1, 2))
 }
@@ -155,20 +150,13 @@ func TestWhatAVoterSaidStillCountsOnceItsDiskIsLost(t *testing.T) {
 			b := standingIn(KeptSale{})
 			b.regionsReply(message.Located{OnDisk: c.first, WholeDisk: true}, 0)
 			b.regionsReply(message.Located{}, 1)
-			b.runFor(recordPatience + locateRetry)
+			b.runFor(record.RecordPatience + locate.Retry)
 			require.False(t, emitted[Delivered](b)[0].Sure)
 			b.answerAgain(t, message.Located{}, 0)
 			b.regionsReply(message.Located{OnDisk: one, WholeDisk: true}, 2)
 			require.Equal(t, c.sure, emitted[Delivered](b)[0].Sure)
 		})
 	}
-}
-
-func TestADiskThatIsRefillingVouchesForSlotsSinceItsLoss(t *testing.T) {
-	for keptFrom, want := range map[auction.Slot]bool{0: false, 9: true, 10: true, 11: false} {
-		require.Equal(t, want, (&Lookup{Locate: message.Locate{Slot: 10}, KeptFrom: keptFrom}).wholeDisk(), keptFrom)
-	}
-	require.False(t, (&Lookup{Locate: message.Locate{Slot: 10}, KeptFrom: 1, Partial: true}).wholeDisk())
 }
 
 func TestWhatVotersSaidAtDeliveryStandsThoughTheyAreWipedBeforeTheImport(t *testing.T) {
@@ -187,7 +175,7 @@ func TestWhatVotersSaidAtDeliveryStandsThoughTheyAreWipedBeforeTheImport(t *test
 			b.Tick()
 		})
 		b.votersHold(message.Located{}, bidOf(1))
-		b.runFor(2 * recordPatience)
+		b.runFor(2 * record.RecordPatience)
 		require.Equal(t, []Delivered{want}, emitted[Delivered](b))
 	}
 }
@@ -195,7 +183,7 @@ func TestWhatVotersSaidAtDeliveryStandsThoughTheyAreWipedBeforeTheImport(t *test
 // A voter that is recovering awaits itself, and is always in its own reach.
 func TestARecordingIsNotTriedAgainWithoutAQuorumInReach(t *testing.T) {
 	b := standingIn(KeptSale{})
-	b.runFor(recordLimit + locateRetry)
+	b.runFor(record.RecordLimit + locate.Retry)
 	b.effects = nil
 	b.runFor(slotDuration)
 	b.step(func() { b.hears(message.Answers, 0, 0); b.Tick() })

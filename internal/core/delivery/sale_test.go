@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/record"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/release"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
@@ -15,7 +17,7 @@ import (
 func afterVoting() *bench {
 	b := newBench().asVoter()
 	b.step(func() {
-		b.Receive(host.Direct(1), &message.Claim{Slot: key.Slot, Root: onChain.Root, Sale: onChain.sale()})
+		b.Receive(host.Direct(1), &message.Claim{Slot: key.Slot, Root: onChain.Root, Sale: onChain.Sale()})
 	})
 	return b
 }
@@ -53,7 +55,7 @@ func TestAVoterRecordsAPublishedBlockOnlyIfItHasNoRow(t *testing.T) {
 		b.step(func() {
 			b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{onChain.Root}, Published: true, Imported: []auction.Hash{onChain.Root}})
 		})
-		b.runFor(salePatience)
+		b.runFor(record.SalePatience)
 		b.ownRecordsHave(row)
 		require.Equal(t, row == auction.Hash{}, len(emitted[Delivered](b)) == 1)
 		require.Empty(t, emitted[Examine](b))
@@ -71,7 +73,7 @@ func TestAVoterVotesAgainOnceItsSaleIsOnDisk(t *testing.T) {
 	}
 	b.step(func() { b.SaleSynced(emitted[Keep](b)[0], false) })
 	b.step(func() {
-		b.Receive(host.Direct(1), &message.Claim{Slot: key.Slot, Root: onChain.Root, Sale: onChain.sale()})
+		b.Receive(host.Direct(1), &message.Claim{Slot: key.Slot, Root: onChain.Root, Sale: onChain.Sale()})
 	})
 	require.Equal(t, []bool{false, false}, kept())
 	b.step(func() { b.SaleSynced(emitted[Keep](b)[1], true) })
@@ -82,7 +84,7 @@ func TestAPayloadWaitsForAQuorumsDisksAsLongAsItCanAfford(t *testing.T) {
 	for name, c := range map[string]struct {
 		comesAt, waits time.Duration
 		synced         bool
-	}{"sound disks": {0, 10 * ms, true}, "stalled disks": {0, keepPatience, false}, "a late block": {3400 * ms, 600*ms - publishPatience, false}} {
+	}{"sound disks": {0, 10 * ms, true}, "stalled disks": {0, release.KeepPatience, false}, "a late block": {3400 * ms, 600*ms - release.PublishPatience, false}} {
 		b, signed := newBench(), SignedBlock{Key: key, Root: auction.Hash{9}}
 		b.runFor(c.comesAt)
 		b.step(func() { b.Deliver(1, signed, false, 0) })

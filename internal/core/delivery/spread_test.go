@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/release"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
@@ -14,7 +15,7 @@ import (
 // hearsOfAPublication has a peer publish a block, and pass it on.
 func (b *bench) hearsOfAPublication() {
 	b.step(func() {
-		b.window.Ensure(key)
+		b.Window.Ensure(key)
 		b.Receive(host.Direct(1), &message.Published{Slot: key.Slot, Root: onChain.Root, Verdict: auction.Broadcast})
 		b.Receive(host.Direct(1), &message.SignedBlock{Key: key, Root: onChain.Root})
 	})
@@ -39,7 +40,7 @@ func TestAVoterWhoseNodesLackAPublishedBlockGivesItToThemOnce(t *testing.T) {
 	b := newBench().asVoter()
 	b.hearsOfAPublication()
 	b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: decoy.Root}) })
-	b.runFor(spreadPatience - ms)
+	b.runFor(release.SpreadPatience - ms)
 	require.Empty(t, sent[*message.Locate](b))
 	b.runFor(ms)
 	b.payloadComes()
@@ -63,7 +64,7 @@ func TestAVoterWhoseNodesAllHaveAPublishedBlockDoesNoMore(t *testing.T) {
 func TestASpareBlockGoesAtOnceWhenTimeIsShortAndNeverAfterTheVotes(t *testing.T) {
 	for fetching, publications := range map[time.Duration]int{0: 1, ms: 0} {
 		b := newBench().asVoter()
-		b.runFor(b.unsupportedBy(key.Slot) - b.Now - ms)
+		b.runFor(b.UnsupportedBy(key.Slot) - b.Now - ms)
 		b.hearsOfAPublication()
 		b.runFor(fetching)
 		b.payloadComes()
@@ -78,20 +79,4 @@ func TestAProposerDoesNotWaitBehindASpareBlock(t *testing.T) {
 	b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root}) })
 	b.payloadComes()
 	require.Equal(t, []host.Answer{{Request: 1, Bid: bidOf(1)}}, emitted[host.Answer](b))
-}
-
-func TestATryThatWaitsOutAPauseGetsTheDeadlineThatVotesHaveLifted(t *testing.T) {
-	b, signed := newBench().asVoter(), SignedBlock{Key: key, Root: auction.Hash{9}}
-	held := &block{SignedBlock: signed}
-	held.fetch.bid = bidOf(1)
-	b.runFor(b.unsupportedBy(key.Slot) - b.Now - 100*ms)
-	b.step(func() { b.startRound(held, &held.publication) })
-	b.step(func() { b.Published(emitted[Publish](b)[0], auction.Rejected, "") })
-	held.publication.awaited = nil
-	b.step(func() { b.startRound(held, &held.publication) })
-	b.runFor(200 * ms)
-	b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: signed.Root, Supported: true}) })
-	b.step(func() { b.startRound(held, &held.publication) })
-	b.runFor(submitPause)
-	require.Len(t, emitted[Publish](b), 2)
 }

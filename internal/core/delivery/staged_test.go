@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/locate"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/record"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
@@ -22,7 +24,7 @@ func TestAnUnmarkedCopyIsNotReadBack(t *testing.T) {
 	b := newBench()
 	b.step(func() { b.ReadBack(1, key.Slot, auction.Hash{}, auction.PublicKey{}, 0) })
 	b.votersHold(message.Located{Staged: []auction.Bid{*bidOf(1)}})
-	require.Equal(t, []host.Answer{{Request: 1, Refusal: unknownBid}}, emitted[host.Answer](b))
+	require.Equal(t, []host.Answer{{Request: 1, Refusal: locate.UnknownBid}}, emitted[host.Answer](b))
 }
 
 func TestAnUnmarkedCopyIsPublishedIfNoOtherIsKnownButNeverRecorded(t *testing.T) {
@@ -33,7 +35,7 @@ func TestAnUnmarkedCopyIsPublishedIfNoOtherIsKnownButNeverRecorded(t *testing.T)
 	b.step(func() { b.ReceivePayload(host.Direct(0), &message.Fetched{}, bidOf(1)) })
 	b.step(func() { b.Published(emitted[Publish](b)[0], auction.Broadcast, "") })
 	require.Equal(t, []host.Answer{{Request: 1, Bid: bidOf(1)}}, emitted[host.Answer](b))
-	b.runFor(recordLimit)
+	b.runFor(record.RecordLimit)
 	require.Empty(t, emitted[Delivered](b))
 	require.Zero(t, b.Tasks())
 }
@@ -58,7 +60,7 @@ func TestNoValueIsStatedWhileAnotherCopyMayHaveBeenPledged(t *testing.T) {
 		b := standingIn(KeptSale{})
 		b.Lodged = func(*auction.Rank) trust.Lodging { return lodging }
 		b.votersHold(message.Located{WholeDisk: true, Staged: []auction.Bid{*bidOf(2)}}, bidOf(1))
-		b.runFor(2 * recordPatience)
+		b.runFor(2 * record.RecordPatience)
 		require.Equal(t, []Delivered{want}, emitted[Delivered](b))
 	}
 }

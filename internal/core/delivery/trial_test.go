@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/blame"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/notices"
@@ -17,7 +18,7 @@ var aQuorum = []roster.RelayID{0, 1, 3, 4}
 
 // testify has some voters say what their nodes make of the block just now.
 func (b *bench) testify(verdict auction.Verdict, voters ...roster.RelayID) {
-	m := &message.Testimony{Slot: key.Slot, Root: onChain.Root, Verdict: verdict, Final: b.Now >= b.SlotStart(key.Slot+1)-closingTime}
+	m := &message.Testimony{Slot: key.Slot, Root: onChain.Root, Verdict: verdict, Final: b.Now >= b.SlotStart(key.Slot+1)-blame.ClosingTime}
 	for _, id := range voters {
 		b.step(func() { b.Receive(host.Direct(id), m) })
 	}
@@ -56,9 +57,9 @@ func TestABuilderIsBlamedOnlyIfAQuorumsNodesLackItsPayloadAsTheSlotEnds(t *testi
 		})
 		b.runFor(slotDuration - 2*time.Second)
 		b.testify(c.early, 8)
-		b.runFor(time.Second - closingTime)
+		b.runFor(time.Second - blame.ClosingTime)
 		b.testify(c.most, c.lack...)
-		b.runFor(closingTime - ms)
+		b.runFor(blame.ClosingTime - ms)
 		b.testify(c.far, 8)
 		require.Empty(t, emitted[InvalidPayload](b), name)
 		b.runFor(ms)
@@ -71,7 +72,7 @@ func TestABuilderIsBlamedOnlyIfAQuorumsNodesLackItsPayloadAsTheSlotEnds(t *testi
 }
 
 func (b *bench) whyNotTake(key auction.Key, builder auction.PublicKey) *auction.Refusal {
-	return Grounds{LastSlot: new(SuspicionOn(b.Notices, key.Slot-1))}.WhyNotTake(&auction.Bid{Key: key, Rank: auction.Rank{Builder: builder}})
+	return blame.Grounds{LastSlot: new(SuspicionOn(b.Notices, key.Slot-1))}.WhyNotTake(&auction.Bid{Key: key, Rank: auction.Rank{Builder: builder}})
 }
 
 func TestASuspectBuilderMayBidOnlyOnItsOwnBlock(t *testing.T) {
@@ -81,7 +82,7 @@ func TestASuspectBuilderMayBidOnlyOnItsOwnBlock(t *testing.T) {
 		rank, beside := bidOf(1).Rank, auction.Key{Slot: key.Slot + 1, Parent: auction.Hash{7}}
 		gossip()
 		for _, b := range []*bench{voter, follower} {
-			require.Equal(t, unproved, b.whyNotTake(beside, rank.Builder))
+			require.Equal(t, blame.Unproved, b.whyNotTake(beside, rank.Builder))
 			require.Len(t, emitted[notices.Heard](b), 1)
 			require.Nil(t, b.whyNotTake(beside, auction.PublicKey{1}))
 			require.Nil(t, b.whyNotTake(auction.Key{Slot: beside.Slot, Parent: rank.BlockHash}, rank.Builder))

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/release"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
@@ -37,7 +38,7 @@ func TestABlockIsForwardedUnderItsBidsKey(t *testing.T) {
 }
 
 func TestAGloasBlockIsNoMismatchForAnAuctionThatIsNotKnownYet(t *testing.T) {
-	for seal, want := range map[auction.Hash]*auction.Refusal{{}: unknownTwin, {1}: mismatch} {
+	for seal, want := range map[auction.Hash]*auction.Refusal{{}: release.UnknownTwin, {1}: release.Mismatch} {
 		b := newGloasBench(0)
 		b.step(func() { b.Deliver(1, SignedBlock{Key: twin, Seal: seal}, false, 0) })
 		b.votersHold(message.Located{}, bidOf(1))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/release"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
@@ -30,7 +31,7 @@ func (b *bench) supply() {
 
 func (b *bench) everyNodeSays(job Publish, verdict auction.Verdict) {
 	b.step(func() { b.Published(job, verdict, "") })
-	b.fromVoters(job.news(verdict, ""))
+	b.fromVoters(job.News(verdict, ""))
 }
 
 func TestABlockThatNoNodeHoldsClaimsNothing(t *testing.T) {
@@ -39,7 +40,7 @@ func TestABlockThatNoNodeHoldsClaimsNothing(t *testing.T) {
 	b.supply()
 	for range 3 {
 		b.everyNodeSays(emitted[Publish](b)[0], auction.Rejected)
-		b.runFor(submitPause)
+		b.runFor(release.SubmitPause)
 	}
 	require.Equal(t, auction.BlockRejected, emitted[host.Answer](b)[0].Refusal.Code)
 	require.Empty(t, sent[*message.Claim](b))
@@ -64,7 +65,7 @@ func TestAProposerThatHasSignedTwiceGetsAnEnvelopeOnlyOnVotes(t *testing.T) {
 	b := newGloasBench(0).asVoter()
 	b.step(func() { b.Deliver(1, onChain, false, 0) })
 	b.step(func() { b.Deliver(2, decoy, false, 0) })
-	require.ElementsMatch(t, []host.Answer{{Request: 1, Refusal: equivocation}, {Request: 2, Refusal: equivocation}}, emitted[host.Answer](b))
+	require.ElementsMatch(t, []host.Answer{{Request: 1, Refusal: release.Equivocation}, {Request: 2, Refusal: release.Equivocation}}, emitted[host.Answer](b))
 	require.True(t, b.Claims()[0].Contested, "peers must hear of it")
 	require.True(t, sent[*message.Claimed](b)[0].Contested, "nobody pulls from a follower")
 
@@ -106,7 +107,7 @@ func TestAVoterGoesOnUntilEachOfItsNodesHasTheEnvelope(t *testing.T) {
 	require.Empty(t, emitted[host.Send](b))
 	for attempt, verdict := range []auction.Verdict{auction.Unreachable, auction.Broadcast, auction.Broadcast} {
 		looks := len(emitted[Look](b))
-		b.runFor(submitPause)
+		b.runFor(release.SubmitPause)
 		require.Greater(t, len(emitted[Look](b)), looks)
 		require.Len(t, emitted[Publish](b), attempt, "nothing goes to a node that has not shown the block")
 		b.sees(false)
@@ -115,7 +116,7 @@ func TestAVoterGoesOnUntilEachOfItsNodesHasTheEnvelope(t *testing.T) {
 		b.step(func() { b.Published(b.releases()[attempt], verdict, "") })
 	}
 	b.effects = nil
-	b.runFor(submitPause)
+	b.runFor(release.SubmitPause)
 	b.step(func() { b.Sighted(Sighting{Slot: key.Slot, Root: onChain.Root, Enveloped: true}) })
 	require.Empty(t, emitted[Publish](b))
 	require.Empty(t, emitted[host.Send](b))
@@ -139,14 +140,14 @@ func TestVotesEndThePauseOfNodesThatDoubtedTheBlock(t *testing.T) {
 	b.sees(false)
 	b.supply()
 	b.grant(onChain)
-	for answered := 0; b.NetworkTime < b.unsupportedBy(key.Slot); b.runFor(10 * ms) {
+	for answered := 0; b.NetworkTime < b.UnsupportedBy(key.Slot); b.runFor(10 * ms) {
 		for ; answered < len(b.releases()); answered++ {
 			b.step(func() { b.Published(b.releases()[answered], auction.Unproven, "") })
 		}
 	}
 	b.effects = nil
 	b.sees(true)
-	b.runFor(publishPatience)
+	b.runFor(release.PublishPatience)
 	require.NotEmpty(t, b.releases())
 }
 
@@ -172,7 +173,7 @@ func TestABlockIsNotCalledRejectedWhileItsEnvelopeMayFollow(t *testing.T) {
 		b.grant(onChain)
 		for range 3 {
 			b.everyNodeSays(b.releases()[0], verdict)
-			b.runFor(submitPause)
+			b.runFor(release.SubmitPause)
 		}
 		require.Equal(t, want, emitted[host.Answer](b)[0].Refusal.Code)
 

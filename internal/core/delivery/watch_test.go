@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/env"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/release"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
@@ -19,7 +21,7 @@ func newGloasBench(into time.Duration) *bench {
 	b := newBench()
 	b.AttestationsDue = func(auction.Slot) time.Duration { return 3 * time.Second }
 	b.PayloadDue = func(auction.Slot) time.Duration { return 6 * time.Second }
-	b.step(func() { b.window.Ensure(key) })
+	b.step(func() { b.Window.Ensure(key) })
 	b.runFor(into)
 	b.effects = nil
 	return b
@@ -38,13 +40,13 @@ func (b *bench) prepare() {
 
 // releases returns the jobs that had a payload.
 func (b *bench) releases() []Publish {
-	return slices.DeleteFunc(emitted[Publish](b), func(job Publish) bool { return job.alone() })
+	return slices.DeleteFunc(emitted[Publish](b), func(job Publish) bool { return job.Alone() })
 }
 
 func TestNodesAreAskedUntilTheEnvelopeIsOutOrDue(t *testing.T) {
 	b := newGloasBench(0)
 	b.runFor(slotDuration)
-	require.Len(t, emitted[Look](b), int(6*time.Second/lookEvery)-1)
+	require.Len(t, emitted[Look](b), int(6*time.Second/release.LookEvery)-1)
 
 	b = newGloasBench(time.Second)
 	b.step(func() { b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{{1}}, Published: true}) })
@@ -69,9 +71,9 @@ func TestABlockThatIsNearlyLateIsBroadcastAloneAndRevealedOnlyOnVotes(t *testing
 			b.grant(onChain)
 			require.Equal(t, b.SlotStart(key.Slot)+6*time.Second, b.releases()[0].By)
 		} else {
-			b.runFor(deliveryLimit)
+			b.runFor(env.DeliveryLimit)
 			require.Empty(t, b.releases())
-			require.Equal(t, signedLate, emitted[host.Answer](b)[0].Refusal)
+			require.Equal(t, release.SignedLate, emitted[host.Answer](b)[0].Refusal)
 		}
 	}
 }
@@ -88,7 +90,7 @@ func TestAFuluBlockNeedsTimeToSpread(t *testing.T) {
 
 func TestATimelyBlockThatWasHeldUpIsReleasedOnlyIfItIsPublic(t *testing.T) {
 	b := newBench()
-	b.step(func() { b.window.Ensure(key) })
+	b.step(func() { b.Window.Ensure(key) })
 	b.runFor(3400 * ms)
 	b.step(func() { b.Deliver(1, onChain, false, 0) })
 	b.runFor(2 * time.Second)
@@ -105,7 +107,7 @@ func TestAFollowerFetchesABlockSeenOnTheChainOnlyIfNobodyPublishesIt(t *testing.
 		b := newGloasBench(0)
 		b.sees(false)
 		b.step(func() { b.MergeClaim(message.Claimed{Slot: key.Slot, Roots: []auction.Hash{onChain.Root}}) })
-		b.runFor(standby - ms)
+		b.runFor(release.Standby - ms)
 		require.Empty(t, emitted[host.Send](b))
 		if published {
 			b.step(func() {
@@ -121,7 +123,7 @@ func TestAFollowerFetchesABlockSeenOnTheChainOnlyIfNobodyPublishesIt(t *testing.
 func TestAFollowerDoesNotStandByForABlockThatNobodyHasClaimed(t *testing.T) {
 	b := newGloasBench(0)
 	b.sees(false)
-	b.runFor(unclaimedStandby - ms)
+	b.runFor(release.UnclaimedStandby - ms)
 	require.Empty(t, emitted[host.Send](b))
 	b.runFor(ms)
 	require.NotEmpty(t, sent[*message.Locate](b))

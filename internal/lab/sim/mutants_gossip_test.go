@@ -117,7 +117,7 @@ var gossipMutants = []mutant{
 	},
 	{"a follower has two paths", Available, "gossip/follow.go", "paths = 2", "paths = 1"},
 	{"a follower seeks proof by both paths", Available, "gossip/hurry.go", "if !first || s.id == f.feeder().id || f.host.Roster.Votes(s.id) {", "if s.id == f.feeder().id {"},
-	{"followers hear of a claim at once", Available, "delivery/claim.go", "if len(c.roots) != len(before.roots) || c.published != before.published {", "if _ = before; false {"},
+	{"followers hear of a claim at once", Available, "delivery/claims/claim.go", "if len(c.Roots) != len(before.Roots) || c.Published != before.Published {", "if _ = before; false {"},
 	{
 		"words stop at a sale", Quiet, "gossip/words.go",
 		" && !v.parts.Sold(a.Key)", "",

@@ -21,9 +21,9 @@ var replicationMutants = []mutant{
 		"!w.Staged || r.PayloadDue(w.Slot) > 0", "true",
 	},
 	{"a staged copy acknowledges nothing", Durable, "replication/voter.go", "; !m.Write.Staged {", "; true {"},
-	{"a row from staged copies names no payload", Recorded, "delivery/record.go", "worth.Least, true, row.Sure", "worth.Least, false, row.Sure"},
-	{"a row from staged copies guesses no builder", Recorded, "delivery/record.go", "!s.wasAccepted(bid) }", "s.wasAccepted(bid) }"},
-	{"a Gloas block names its unmarked copy", Recorded, "delivery/record.go", "return d.hasEnvelope(bid.Key.Slot) || ", "return "},
+	{"a row from staged copies names no payload", Recorded, "delivery/record/recording.go", "worth.Least, true, row.Sure", "worth.Least, false, row.Sure"},
+	{"a row from staged copies guesses no builder", Recorded, "delivery/record/recording.go", "!wasAccepted(s, bid) }", "wasAccepted(s, bid) }"},
+	{"a Gloas block names its unmarked copy", Recorded, "delivery/record/recording.go", "return d.HasEnvelope(bid.Key.Slot) || ", "return "},
 	{
 		"a bid is served only once most regions hold it", Durable, "replication/voter.go",
 		"len(f.receipts) >= r.Roster.Majority()", "len(f.receipts) >= 1",
