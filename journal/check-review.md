@@ -1142,3 +1142,7 @@ That reader changed one test, which awaits another: `TestManyReadersOfLargeBidsA
 - `TestNoDateIsRefusedWhenARegionIsCutOffAsABidIsStored` plays the same seeds in eight parts, each of which must have no split or refusal.
 - 48 tests of the simulator and eight of `e2e` gained `t.Parallel`. Nearly all had cases that were parallel already.
 - `.ci/run` runs `lab/aging`, which has a fake clock, beside the compilers.
+
+## A stranded change-over (awaits a second reader)
+
+In `ops/changeover`, the tests' made-up status now calls a region fresh if its voter is up, since the command reads that field. No assertion changed.

@@ -30,6 +30,8 @@ const (
 	lookAhead = 500 * time.Millisecond
 	// tolerance is how late a moment may still be used. A longer delay, as after a pause of the machine, waits for the next slot.
 	tolerance = 250 * time.Millisecond
+	// recovery is in how many slots running a quorum can be out of step, and yet come back by itself, as after a reboot.
+	recovery = 3
 )
 
 // Status is the part of a relay's that every release from v0.6.0 on gives alike.
@@ -45,6 +47,8 @@ type Status struct {
 	Regions    []Region          `json:"regions"`
 	Peers      []Peer            `json:"peers"`
 	Terms      map[string]string `json:"terms"`
+	// stalled counts the slots in a row in which the relay was in step with no quorum.
+	stalled int
 }
 
 // Region counts a region's voters, and those that the relay hears.
@@ -52,6 +56,8 @@ type Region struct {
 	Name     string `json:"name"`
 	Voters   int    `json:"voters"`
 	VotersUp int    `json:"voters_up"`
+	// Fresh is set if the relay is in step with them.
+	Fresh bool `json:"fresh"`
 }
 
 // Peer is a relay with which something is amiss.
@@ -66,10 +72,15 @@ type Peer struct {
 }
 
 // sells is false once the old relays have lost their quorum. Waiting would then only keep the new ones from theirs.
+// It is not enough that voters are up: one that has lost its disk waits for those that have changed over.
 func (s *Status) sells() bool {
+	return s.stalled <= recovery && s.inMostRegions(func(r Region) bool { return 2*r.VotersUp > r.Voters })
+}
+
+func (s *Status) inMostRegions(works func(Region) bool) bool {
 	var working int
 	for _, r := range s.Regions {
-		if 2*r.VotersUp > r.Voters {
+		if works(r) {
 			working++
 		}
 	}
@@ -168,8 +179,12 @@ func (j *Job) Run(ctx context.Context) error {
 		fmt.Fprintf(j.Out, "Before then, mend this: %v.\n", errNoCheckpoint)
 	}
 	for ; wait.For(ctx, time.Until(j.moment(slot, &s))-lookAhead); slot = max(slot+1, j.firstSlot(&s, lookAhead)) {
+		stalled := s.stalled
 		if s, err = j.look(ctx); err != nil {
 			return err
+		}
+		if !s.inMostRegions(func(r Region) bool { return r.Fresh }) {
+			s.stalled = stalled + 1
 		}
 		if err := cmp.Or(s.whyWait(), j.whyExposed(ctx, slot, &s), j.note(&s)); err != nil {
 			fmt.Fprintf(j.Out, "Not after slot %d, since %v.\n", slot, err)

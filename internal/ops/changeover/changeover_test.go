@@ -26,7 +26,7 @@ func oldRelay(up ...int) Status {
 	s := Status{Started: true}
 	s.Level.Offers = level.Range{Oldest: 6, Newest: 7}
 	for i, voters := range up {
-		s.Regions = append(s.Regions, Region{string(rune('a' + i)), 1, voters})
+		s.Regions = append(s.Regions, Region{Name: string(rune('a' + i)), Voters: 1, VotersUp: voters, Fresh: voters > 0})
 	}
 	return s
 }
@@ -174,6 +174,32 @@ func TestARelayStopsBeforeASlotThatNobodyCanBuy(t *testing.T) {
 		at, err := stopsAt(t, 101, time.Second, func(time.Duration) (Status, error) { return c.status, nil }, func(j *Job) {
 			j.Buyers = func(context.Context) ([]auction.Slot, error) { return c.buyers, c.unlisted }
 			j.SeesCheckpoint = func() bool { return !c.unseen }
+		})
+		if c.after == 0 {
+			require.ErrorContains(t, err, "interrupted", name)
+			continue
+		}
+		require.NoError(t, err, name)
+		require.Equal(t, time.Duration(c.after-100)*slotTime+slotTime/2, at, name)
+	}
+}
+
+// A voter that has lost its disk is up, but cannot vote until it hears from relays that have changed over.
+func TestARelayStopsThoughTheOldQuorumIsUpIfItStaysOutOfStep(t *testing.T) {
+	for name, c := range map[string]struct {
+		inStep func(since time.Duration) bool
+		after  int
+	}{
+		"for good":         {func(time.Duration) bool { return false }, 104},
+		"from later on":    {func(since time.Duration) bool { return since < 3*slotTime }, 106},
+		"not now and then": {func(since time.Duration) bool { return since/slotTime%3 == 0 }, 0},
+	} {
+		at, err := stopsAt(t, 101, time.Second, func(since time.Duration) (Status, error) {
+			s := oldRelay(1, 1, 0)
+			s.Regions[1].Fresh, s.Peers = c.inStep(since), []Peer{{Region: "c", Voter: true, Mismatch: "the wire version is 8 there, and 7 here"}}
+			return s, nil
+		}, func(j *Job) {
+			j.Buyers = func(context.Context) ([]auction.Slot, error) { return nil, errors.New("503") }
 		})
 		if c.after == 0 {
 			require.ErrorContains(t, err, "interrupted", name)
