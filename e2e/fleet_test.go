@@ -53,7 +53,7 @@ func TestTheFleetsRecipeMovesNoSecret(t *testing.T) {
 		setup, err := config.LoadSetup(filepath.Join(sh.dir, fmt.Sprintf("root@host-%d.invalid", i), "tollgate.toml"))
 		require.NoError(t, err)
 		require.Equal(t, "[10.0.0.5/32 10.0.1.0/28]", fmt.Sprint(setup.Relay.Proxies()))
-		shared, err := os.Stat(filepath.Join(filepath.Dir(setup.Relay.KeyFile), "builder-key.toml"))
+		shared, err := os.Stat(filepath.Join(filepath.Dir(setup.Relay.KeyFile), config.BuilderKeysFolder, "builder-key.toml"))
 		require.NoError(t, err)
 		require.EqualValues(t, 0o600, shared.Mode())
 		keys, err := os.ReadFile(setup.Relay.KeyFile)
