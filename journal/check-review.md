@@ -1146,3 +1146,7 @@ That reader changed one test, which awaits another: `TestManyReadersOfLargeBidsA
 ## A stranded change-over (awaits a second reader)
 
 In `ops/changeover`, the tests' made-up status now calls a region fresh if its voter is up, since the command reads that field. No assertion changed.
+
+## The fleet's builder key (awaits a second reader)
+
+`TestTheFleetsRecipeMovesNoSecret` looked for the builder's key beside `keys.toml`, where the recipe put it and no relay reads it. The recipe and the test now use the folder `builder-keys`. The check of its mode is unchanged.

@@ -1,4 +1,4 @@
-// Testblock gives a builder something to bid with on `tollgate devnet --no-load`.
+// Testblock gives a builder something to bid with on `tollgate devnet --scenario gloas --no-load`.
 // It registers the scripted chain's proposers, waits for the next auction, writes
 // a valid submission for it, and prints the secret key that signed it.
 //
