@@ -11,12 +11,12 @@ import (
 )
 
 // Tests reserve cores, so that networks which run side by side do not slow each other.
-// A quiet network uses about a third of one, and several times that under the race detector.
+// A quiet network uses about a quarter of one, and several times that under the race detector.
 const quietCores, checkedCores, busyCores = 1, 3, 4
 
 var (
-	// The extra one lets a machine with two cores run three quiet networks.
-	allCores  = int64(runtime.GOMAXPROCS(0)) + 1
+	// Two cores count as four, so that they run one busy network or four quiet ones.
+	allCores  = int64(min(2*runtime.GOMAXPROCS(0), max(runtime.GOMAXPROCS(0)+1, busyCores)))
 	freeCores = semaphore.NewWeighted(allCores)
 	reserved  sync.Map
 )
