@@ -1150,3 +1150,11 @@ In `ops/changeover`, the tests' made-up status now calls a region fresh if its v
 ## The fleet's builder key (awaits a second reader)
 
 `TestTheFleetsRecipeMovesNoSecret` looked for the builder's key beside `keys.toml`, where the recipe put it and no relay reads it. The recipe and the test now use the folder `builder-keys`. The check of its mode is unchanged.
+
+## Delivery in parts (awaits a second reader)
+
+No assertion changed when `core/delivery` was split.
+
+- Seven tests that touch a part's private state moved to `delivery/release` and `delivery/locate`. `TestATryThatWaitsOutAPauseGetsTheDeadlineThatVotesHaveLifted` now drives `release` alone, and still fails without its rule.
+- `TestNodesThatNeverVouchAreNotFlooded` works out its block's deadline, where it read a private field. The value is the same.
+- Delivery's mutants name the new files and identifiers. Two are reworded so that they compile or read simply, and remove the same rules: "a block unlocks its bid in a twin auction" and "each proposer has its own claim".

@@ -16,7 +16,7 @@ The scheduler times each receipt from when its bid had left whole, less the roun
 | Small machines | 23 | 49 |
 
 Earlier trials wanted three times the window on cheap links, and half of it for large blocks on small machines. So the window is inversely proportional to the delay.
-It does not probe for more, since a burst is over in six round trips. [The manual](../docs/dev/storage.md#pacing) has the rules.
+It does not probe for more, since a burst is over in six round trips. [The manual](../docs/dev/pacing.md) has the rules.
 
 ## What it gains
 

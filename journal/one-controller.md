@@ -3,7 +3,7 @@
 ## The problem
 
 The gap between launches was 87 ms of `osprey`'s tail. Five regions each launched about once a round trip, unevenly, and half of those launches were overtaken.
-The window behind that backed off fully only for full cores, so a full interface stopped sales. [The manual](../docs/dev/storage.md#pacing) has the rules that replace it.
+The window behind that backed off fully only for full cores, so a full interface stopped sales. [The manual](../docs/dev/pacing.md) has the rules that replace it.
 
 Times are in ms, and pairs are bid-to-everywhere at p50 / p99. Simulated runs are means over their seeds.
 Most have two slots a seed, and only 1 to 2 s of quiet bids.

@@ -44,7 +44,7 @@ That is one run each, and the earlier one was void. `osprey` on 40 relays was no
 With those changes, 15 relays on two cores still collapsed (the command above, with `network.relays_per_region=3`). In two slots 37 bids left, and payloads were sent again 776 times.
 Gossip ran at up to three times its usual rate, since stale voters poll faster and search for detours.
 
-Timers were only 2 ms late, because most of the queue was in the shaper. So relays now go by their round trips too, and [one measure](../../docs/dev/storage.md#queues-in-the-network) paces all that they do when an answer is late.
+Timers were only 2 ms late, because most of the queue was in the shaper. So relays now go by their round trips too, and [one measure](../../docs/dev/pacing.md#queues-in-the-network) paces all that they do when an answer is late.
 That ended the retries, but twice as many bids left as the schedulers allowed. A voter that had once been the scheduler had an empty window, which shut and opened with each swing of its timers. At each opening it lent a grant.
 
 Each run has three slots. The other cores of the 32-core VM were busy, and its speed varied by a fifth or so.
