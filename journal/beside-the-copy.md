@@ -8,7 +8,7 @@ A dated request waited 50 to 90 ms for proof. Three trips came in a row: the cop
 
 The entry relay dates a bid as it finds it valid. Voters echo it while it is being stored, and a relay serves the words' winner only once it has most regions' receipts.
 `agreement.Winner` did not change, so neither did the argument for one winner. Stamped receipts, attempts, marks and `Overdue` are gone.
-[Architecture](../docs/dev/architecture.md#from-the-register-to-a-header) has the rules.
+[Architecture](../docs/dev/architecture.md#the-one-winner-rule) has the rules.
 
 ## A bid that is echoed and never stored
 

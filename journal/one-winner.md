@@ -18,7 +18,7 @@ On 40 separate machines, relays asked with one date agreed in 83 to 97.5% of rou
 | **A quorum's marks on the replies that gossip already sends, and word from the issuers that matter** | Chosen |
 
 Two questions are kept apart. **Which bids could be visible?** Any two quorums share a voter, so a quorum's marks answer that with no timeout, whoever is dead.
-**Is this one visible?** Only its issuers know, and only those of a bid that could win are waited for. [Architecture](../docs/dev/architecture.md#from-the-register-to-a-header) has the rules.
+**Is this one visible?** Only its issuers know, and only those of a bid that could win are waited for. [Architecture](../docs/dev/architecture.md#the-one-winner-rule) has the rules.
 
 A stamp is at least its issuer's longest link ahead, so a mark from a nearer region arrives before its time. That is why most requests need at most a poll of their own region.
 

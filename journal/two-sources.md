@@ -7,7 +7,7 @@ In the simulator, a stall of 350 ms in one voter or inner follower made others s
 
 ## The design
 
-[Architecture](../docs/dev/architecture.md#from-the-register-to-a-header) has the rules. In the same story bids are now under 2 ms late. A header may be 20 ms late, since a second hub is asked only once the first is slow.
+`core/gossip/follow.go` and `feed.go` have the rules. In the same story bids are now under 2 ms late. A header may be 20 ms late, since a second hub is asked only once the first is slow.
 
 | Option | Result |
 |---|---|
