@@ -101,11 +101,20 @@ func JudgeIndex(x *evidence.Index) *Verdict {
 		}
 		if promise.Violations > 0 {
 			promise.Status = Violated
-		} else if promise.Checks[0].Judged == 0 {
+		} else if promise.core(x).Judged == 0 {
 			promise.Status = NoEvidence
 		}
 		verdict.Promises = append(verdict.Promises, promise)
 		verdict.Violations += promise.Violations
 	}
 	return verdict
+}
+
+// core returns the rule that shows a promise to have been tested. Relays settle once the best bid is acknowledged,
+// which a replaceable one never is. So with those, all that P5 promises is one winner for each date.
+func (p *Promise) core(x *evidence.Index) *Check {
+	if p.Name == "P5" && p.Checks[0].Judged == 0 && slices.ContainsFunc(x.Bids, evidence.Replaceable) {
+		return &p.Checks[1]
+	}
+	return &p.Checks[0]
 }

@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,4 +58,13 @@ func requireOfBoth(t *testing.T, h *history.History, name, audited string) {
 		}
 	}
 	require.Equal(t, audited, broken)
+}
+
+func TestRoundsWithOneDateTestP5OnlyWhereBidsAreReplaceable(t *testing.T) {
+	for sequence, want := range []check.Status{check.NoEvidence, check.Held} {
+		h := ht.Healthy()
+		h.Asks = slices.DeleteFunc(h.Asks, func(ask *history.Ask) bool { return ask.Kind == history.Settled })
+		h.Bids[1].Sequence = uint64(sequence)
+		require.Equal(t, want, check.Judge(h).Promises[4].Status)
+	}
 }

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -15,7 +16,7 @@ type seating struct {
 }
 
 // findSeatings starts from the run's voters, and follows each move that a quorum of
-// the voters before it reported. So a minority cannot talk its way out of being cut off.
+// the voters before it reported, or was lost while it agreed to. So a minority cannot talk its way out of being cut off.
 func (n *Network) findSeatings(h *history.History) {
 	first := &seating{during: span{-forever, forever}}
 	for i, relay := range n.relays {
@@ -26,13 +27,33 @@ func (n *Network) findSeatings(h *history.History) {
 	n.seatings = []*seating{first}
 	moved := InOrder(Filter(h.Samples, func(s *history.Sample) bool { return len(s.Voters) > 0 }), func(s *history.Sample) history.Time { return h.Run.SlotStart(s.VotersFrom) })
 	for _, reports := range GroupBy(moved, func(s *history.Sample) string { return fmt.Sprint(s.VotersFrom, s.Voters) }) {
-		reported := func(relay int) bool {
-			return slices.ContainsFunc(reports, func(s *history.Sample) bool { return s.Relay == n.relays[relay].Name })
-		}
-		if last, move := n.seatings[len(n.seatings)-1], reports[0]; n.quorumOf(last, reported) {
+		if last, move := n.seatings[len(n.seatings)-1], reports[0]; n.quorumOf(last, n.backers(h, reports)) {
 			last.during.to = h.Run.SlotStart(move.VotersFrom + 1)
 			n.seatings = append(n.seatings, &seating{n.resolve(move.Voters), span{h.Run.SlotStart(move.VotersFrom).Add(-2 * h.Run.SlotDuration), forever}})
 		}
+	}
+}
+
+// backers says who stands behind a move. A voter that is killed between its vote and the next sample never reports.
+// So one that keeps its seat also counts, if the relays that report lost it only after their last samples without the move.
+func (n *Network) backers(h *history.History, reports []*history.Sample) func(relay int) bool {
+	reporters := map[string]bool{}
+	for _, s := range reports {
+		reporters[s.Relay] = true
+	}
+	first := InOrder(reports, func(s *history.Sample) history.Time { return s.At })[0]
+	agreed := span{first.At, first.At}
+	if earlier := Filter(h.Samples, func(s *history.Sample) bool { return reporters[s.Relay] && s.At < first.At.Add(-Grace) }); len(earlier) > 0 {
+		agreed.from = slices.MaxFunc(earlier, func(a, b *history.Sample) int { return cmp.Compare(a.At, b.At) }).At.Add(-Grace)
+	}
+	peers := func(during span) map[int]bool {
+		faults := Filter(n.faults, func(f *fault) bool { return f.certain.covers(during) })
+		return newConditions(n, faults).inTouch(n.numbers[first.Relay], Filter(faults, func(f *fault) bool { return f.Kind == history.Partition }))
+	}
+	had, has := peers(agreed), peers(span{first.At, first.At.Add(Grace)})
+	return func(relay int) bool {
+		name := n.relays[relay].Name
+		return reporters[name] || had[relay] && !has[relay] && slices.Contains(first.Voters, name)
 	}
 }
 

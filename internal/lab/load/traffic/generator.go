@@ -64,6 +64,9 @@ func (g *generator) Bids(slot auction.Slot) []Bid {
 		bids = append(bids, lateWinner(s, rng, builders, prices, blocks))
 	}
 	bids = append(bids, hostileBids(s, rng, builders, prices, blocks)...)
+	if s.Replacing && s.BigBuilders >= s.Builders {
+		bids = append(bids, firmProbes(s, rng, builders, blocks)...)
+	}
 	sortByDue(bids)
 	g.relocate(slot, bids)
 	g.limitWholeBodies(bids)
@@ -83,6 +86,19 @@ func lateWinner(s *Settings, rng *rand.Rand, builders *population, prices *marke
 	}
 	bid.Txs, bid.Blobs = blocks.unseen()
 	return bid
+}
+
+// firmProbes put P1 and P2 to the test where no other bid is ever acknowledged. They are worth too little to outbid any.
+func firmProbes(s *Settings, rng *rand.Rand, builders *population, blocks *mempool) (bids []Bid) {
+	const count, gwei = 20, 1e9
+	start, end := s.BurstSpan()
+	for i, due := range arrivals(rng, count, start-s.Steady.Duration(), end) {
+		builder := builders.drawBuilder(rng)
+		bid := Bid{Due: due, Builder: builder, Relays: builders.homes[builder][:1], Value: auction.Wei(uint64(i+1) * gwei)}
+		bid.Txs, bid.Blobs = blocks.next(builder, due)
+		bids = append(bids, bid)
+	}
+	return bids
 }
 
 // limitWholeBodies sends header-first the honest bids that a region's builders
