@@ -1,6 +1,6 @@
 # An independent audit
 
-`tollgate check` and the simulator were written beside the relay, and accept its conditions. The [audit](../docs/dev/audit.md) was written
+`tollgate check` and the simulator were written beside the relay, and accept its conditions. The [audit](../docs/dev/checker.md#with-no-excuses) was written
 by a model from the promises and the docs alone, and accepts none. It shares only the history format. The relay's tests and the other
 checker were read only after it had been committed.
 
@@ -209,3 +209,31 @@ for a quorum's choice among one parent's attributes, or for what a builder can l
 | The wait in `TestABlockReachesEveryRelayAndOutlivesAStaleRoster` | As strict. It waits up to 10 s for relays to reload their own files, and removes no assertion. It does not bound how soon a block spreads, and nor did the test before |
 
 Other tests that changed on the same day were not compared line by line.
+
+## Folded into the checker
+
+Two judges had two models of faults, feeds and bids, in 1,500 lines beside the checker's own. They had found their disagreements, and each new record had to be taught to both.
+The audit is now `tollgate check --no-excuses`. The cost is independence: a mistake in `lab/evidence` now misleads both modes.
+
+| The audit's check | Where it is |
+|---|---|
+| Its majority side, with no time to recover | `evidence.NewWithoutExcuses`. To convict a relay for answering while cut off, the checker's quorum of voters was the stricter, and stays |
+| `true-past-slot`, `true-bad-bid`, `true-abandoned`, `P4-true-refusal`, `P5-200ms`, `P6-in-time` | Six rules that only this mode has |
+| Every other rule | The checker's rule of the same subject. Where the audit was stricter, the rule tests `NoExcuses` |
+
+With more cases, a rule that judges a share or the first of them can pass where the ordinary mode fails. So the mode judges each rule both ways, and keeps the worse.
+
+Before the audit was deleted, both judged 400,000 small histories, made by adding up to four random faults, bids, answers and doctorings to a sound one. The audit convicted 247,096.
+The mode convicted all but 15 of them, and called an answer wrong wherever else the audit did. Those 15 had two debts for one slot, which it now convicts too. It called an answer wrong in 160 where neither judge had, as it applies the checker's other rules with no excuses.
+On four recorded runs, both gave the same exit status, failed requests and outages. The mode counts more missed promises, 131 for the audit's one on a run with many kills, since the audit had no rule for a refused bid or header.
+
+## A move that the checker missed
+
+A voter agreed to a move of seats, and was killed before the next sample. Two of five old voters reported it, so the checker kept the old seats, saw no quorum, and called 452 right answers wrong.
+Believing any report would let a minority talk its way out of being cut off. Sampling just before each fault would move the faults, and still race. So a silent voter counts only if it keeps its seat and was lost between the samples around the move.
+
+## A crowd with no evidence
+
+Every bid of `replacing-crowd` is replaceable, so none was acknowledged, and P1 and P2 had no case. Traffic with no firm bidder now gets 20 firm bids a slot, of a few gwei, drawn after all others so that a seed's crowd is unchanged.
+They also give the auction a floor, so such a run's share of time with no bid can no longer be compared with earlier ones.
+P5 was tested all along, by rounds with one date. The verdict looked only at the settled round, which waits for answers that replaceable bids get after headers have stopped.

@@ -1158,3 +1158,12 @@ No assertion changed when `core/delivery` was split.
 - Seven tests that touch a part's private state moved to `delivery/release` and `delivery/locate`. `TestATryThatWaitsOutAPauseGetsTheDeadlineThatVotesHaveLifted` now drives `release` alone, and still fails without its rule.
 - `TestNodesThatNeverVouchAreNotFlooded` works out its block's deadline, where it read a private field. The value is the same.
 - Delivery's mutants name the new files and identifiers. Two are reworded so that they compile or read simply, and remove the same rules: "a block unlocks its bid in a twin auction" and "each proposer has its own claim".
+
+## One checker (awaits a second reader)
+
+- `lab/audit` is the checker's mode with no excuses: see [the journal](audit.md#folded-into-the-checker). Its tests moved to `lab/check/audit_test.go` with every doctored record, under the checker's names for the rules. Five of them now also miss a rule that the audit lacked, and one breaks a second rule. "A saved bid is denied" broke two rules that are now one. Their relays are now marked as voters.
+- `TestBothCheckersKnow…` are `TestBothModesKnow…`. They asked the audit for one rule or none. They now ask both modes for the same rule, and as many violations.
+- In both modes, `gossip_limit` tests the limit at each bid and not only the last, and `read_back` fails any malformed answer, a stranger's too.
+- The checker follows a move of seats that a voter died before reporting, which removes convictions. `TestAMoveIsFollowedOnlyIfAQuorumCanHaveAgreedToIt` has the cases on both sides.
+- With replaceable bids, rounds with one date are evidence for P5. No violation is judged otherwise.
+- `replacing-crowd` has 20 firm probe bids a slot, beside its unchanged 4,000.

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -46,6 +47,12 @@ type commands struct {
 	Version           versionCmd           `cmd:"" help:"Print the version."`
 }
 
+// exitError ends the program with a status of its own.
+type exitError struct {
+	error
+	status int
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal asks for a clean exit; a second one ends the process.
@@ -63,6 +70,9 @@ func main() {
 	if err := cli.Run(); err != nil {
 		fmt.Fprintln(stderr, "tollgate:", err)
 		code = 1
+		if exit, is := errors.AsType[exitError](err); is {
+			code = exit.status
+		}
 	}
 	flushLog()
 	os.Exit(code)

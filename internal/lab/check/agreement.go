@@ -26,7 +26,8 @@ func settledAgreement(x *evidence.Index, c *Check) {
 func judgeSettled(x *evidence.Index, c *Check, kind history.AskKind) {
 	for _, round := range x.Rounds(kind) {
 		round = evidence.Filter(round, evidence.Answered)
-		if len(round) < 2 || !x.Settled(round) {
+		bound := x.NoExcuses && kind == history.Settled // whatever became of the last bids
+		if len(round) < 2 || !bound && !x.Settled(round) {
 			continue
 		}
 		first, other := round[0], round.Dissenter()
@@ -34,7 +35,7 @@ func judgeSettled(x *evidence.Index, c *Check, kind history.AskKind) {
 		case other == nil && first.Outcome == history.NoBid:
 		case other == nil:
 			c.pass()
-		case !mayDisagree(x, round):
+		case bound || !mayDisagree(x, round):
 			c.fail(first.Slot, fmt.Sprintf("after bidding had settled, %s served %s and %s served %s",
 				first.Relay, answerOf(first), other.Relay, answerOf(other)), first, other)
 		}
@@ -51,7 +52,11 @@ func mayDisagree(x *evidence.Index, round evidence.Round) bool {
 	}
 	_, to := round.Span()
 	return slices.ContainsFunc(copies, evidence.InDoubt) ||
-		len(copies) > 0 && x.Network.During(highest.Slot, copies[0].Sent, to).Has(history.ClockOffset)
+		len(copies) > 0 && clockExcuses(x, highest.Slot, copies[0].Sent, to)
+}
+
+func clockExcuses(x *evidence.Index, slot uint64, from, to history.Time) bool {
+	return !x.NoExcuses && x.Network.During(slot, from, to).Has(history.ClockOffset)
 }
 
 // burstAgreement compares the answers to requests with one date. Refusals are for other rules to judge.
@@ -59,14 +64,14 @@ func burstAgreement(x *evidence.Index, c *Check) {
 	var skewed []evidence.Round
 	for _, round := range x.Rounds(history.SameDate) {
 		round = evidence.Filter(round, func(ask *history.Ask) bool {
-			return evidence.Answered(ask) && x.Chain.Live(&ask.Call, ask.Key)
+			return evidence.Answered(ask) && (x.NoExcuses || x.Chain.Live(&ask.Call, ask.Key))
 		})
 		if len(round) < 2 || round[0].Outcome == history.NoBid && round.Dissenter() == nil {
 			continue
 		}
 		first, other := round[0], round.Dissenter()
 		switch from, to := round.Span(); {
-		case x.Network.During(first.Slot, from.Add(-clockMemory), to).Has(history.ClockOffset):
+		case clockExcuses(x, first.Slot, from.Add(-clockMemory), to):
 			if round = evidence.Filter(round, func(ask *history.Ask) bool { return x.AskExcuse(ask) == evidence.NoExcuse }); len(round) > 1 {
 				skewed = append(skewed, round)
 			}
@@ -96,8 +101,28 @@ func answered(x *evidence.Index, c *Check) {
 		for _, ask := range failed[:min(len(failed), printedExamples)] {
 			records = append(records, ask)
 		}
-		c.fail(failed[0].Slot, fmt.Sprintf("%d of %d header requests to majority-side relays were refused or took over %v",
+		c.miss(failed[0].Slot, fmt.Sprintf("%d of %d header requests to majority-side relays were refused or took over %v",
 			len(failed), len(owed), headerLimit), records...)
 	}
 	c.Judged = len(owed)
+}
+
+// prompt times every request on the majority side, from when it was due, however late in the slot and whatever its parent.
+func prompt(x *evidence.Index, c *Check) {
+	asks := evidence.InOrder(evidence.Filter(x.Asks, func(ask *history.Ask) bool {
+		brokeOff := ask.Outcome == history.NoAnswer && ask.Answered.Sub(ask.Sent) < headerLimit
+		return !brokeOff && onMajoritySide(x, &ask.Call)
+	}), func(ask *history.Ask) history.Time { return ask.Answered - ask.Began() })
+	if len(asks) == 0 {
+		return
+	}
+	p99 := asks[(len(asks)*99+99)/100-1]
+	if c.Note = fmt.Sprint("it is ", between(p99.Began(), p99.Answered)); p99.Answered.Sub(p99.Began()) > headerLimit {
+		c.miss(p99.Slot, "this request is at the 99th percentile", p99)
+	}
+	c.Judged = len(asks)
+}
+
+func onMajoritySide(x *evidence.Index, call *history.Call) bool {
+	return x.Network.During(evidence.AnySlot, call.Sent, call.Answered).MajoritySide(call.Relay)
 }

@@ -2,7 +2,9 @@ package check
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
@@ -15,13 +17,21 @@ const fewestForProgress = 5
 func durable(x *evidence.Index, c *Check) {
 	for _, bid := range evidence.Filter(x.Bids, evidence.Stored) {
 		// An earlier copy may have been saved before the fault began.
-		firstSent := x.Auction(bid.Key).Copies(bid.Rank)[0].Sent
-		conditions := x.Network.Throughout(firstSent, bid.Answered)
+		copies := x.Auction(bid.Key).Copies(bid.Rank)
+		conditions := x.Network.Throughout(copies[0].Sent, bid.Answered)
+		took := time.Duration(math.MaxInt64)
+		if x.NoExcuses {
+			took = bid.Answered.Sub(copies[0].Sent)
+		}
+		// Another relay's copy needs no round trip from here. Shaped links may fall a little short of their setting.
+		near := func(region string) bool {
+			return len(copies) > 1 && copies[1].Sent <= bid.Answered || x.Run.Hardware == nil || x.Run.Hardware.RoundTrips[x.Network.Region(bid.Relay)][region]*4/5 <= took
+		}
 		switch {
 		case !offered(x, bid.Key, bid.Rank, bid.Answered):
 			c.fail(bid.Slot, bid.Relay+" acknowledged a bid whose payload no relay had been sent", bid)
-		case conditions.CutOff(bid.Relay) || !conditions.CanStore(bid.Relay):
-			c.fail(bid.Slot, bid.Relay+" acknowledged a bid while it could not reach a quorum, or disks in most regions",
+		case conditions.CutOff(bid.Relay) || !conditions.CanStore(bid.Relay, took, near):
+			c.fail(bid.Slot, bid.Relay+" acknowledged a bid before it can have reached a quorum, and disks in most regions",
 				append(conditions.Faults(), bid)...)
 		default:
 			c.pass()
@@ -81,7 +91,7 @@ func progress(x *evidence.Index, c *Check) {
 		case slices.ContainsFunc(a.Bids, evidence.Stored):
 			c.pass()
 		default:
-			c.fail(a.Key.Slot, "the majority side acknowledged none of an auction's bids", owed...)
+			c.miss(a.Key.Slot, "the majority side acknowledged none of an auction's bids", owed...)
 		}
 	}
 }
@@ -90,7 +100,7 @@ func closesOnTime(x *evidence.Index, c *Check) {
 	for _, bid := range x.Bids {
 		closing := x.ClosingTime(bid.Slot)
 		switch {
-		case bid.Sent.Add(-x.Skew) <= closing || x.Network.During(bid.Slot, closing, bid.Answered).Has(history.ClockOffset):
+		case bid.Sent.Add(-x.Skew) <= closing || clockExcuses(x, bid.Slot, closing, bid.Answered):
 		case (bid.Outcome == history.OK || bid.Outcome == history.Stored) && !offered(x, bid.Key, bid.Rank, closing):
 			c.fail(bid.Slot, bid.Relay+" acknowledged a bid that was sent after the closing time", bid)
 		default:

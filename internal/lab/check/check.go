@@ -81,21 +81,43 @@ var promises = []struct {
 	}},
 }
 
+// plainRules are judged only with no excuses, since a wrong clock or a stalled feed can break them.
+var plainRules = map[string][]rule{
+	"P1": {
+		{"past_slot_true", "a slot is called past only once it has begun and a later one is announced", pastSlotTrue},
+		{"bid_not_blamed", "a valid bid is never called malformed, forged or invalid", bidNotBlamed},
+	},
+	"P3": {{"abandoned_true", "a parent that every feed has is never called abandoned", abandonedTrue}},
+	"P4": {{"block_not_blamed", "a good block is never called unknown, forged or an equivocation", blockNotBlamed}},
+	"P5": {{"prompt", "the 99th percentile of all header requests is within 200 ms", prompt}},
+	"P6": {{"in_time", "no payload leaves before its slot, or for a late or invalid block", inTime}},
+}
+
 // Judge checks every promise.
 func Judge(h *history.History) *Verdict { return JudgeIndex(evidence.New(h)) }
 
 // JudgeIndex is Judge for a history that is already indexed.
 func JudgeIndex(x *evidence.Index) *Verdict {
 	verdict := new(Verdict)
+	var lenient *evidence.Index
+	if x.NoExcuses {
+		lenient = evidence.New(x.History)
+	}
 	for _, p := range promises {
 		if p.name == "P7" && !slices.ContainsFunc(x.Bids, evidence.Replaceable) || p.name == "P8" && !hasTerms(x) ||
 			p.name == "P9" && !slices.ContainsFunc(x.Bids, func(b *history.Bid) bool { return b.Secured }) || p.name == "P10" && len(x.Leaves) == 0 {
 			continue
 		}
 		promise := Promise{Name: p.name, Claim: p.claim, Status: Held}
-		for _, r := range p.rules {
-			check := Check{Name: r.name, Claim: r.claim}
-			r.judge(x, &check)
+		rules := p.rules
+		if x.NoExcuses {
+			rules = slices.Concat(rules, plainRules[p.name])
+		}
+		for i, r := range rules {
+			check := r.apply(x)
+			if x.NoExcuses && i < len(p.rules) {
+				check = worse(check, r.apply(lenient))
+			}
 			promise.Checks = append(promise.Checks, check)
 			promise.Violations += check.Violations
 		}
@@ -108,6 +130,20 @@ func JudgeIndex(x *evidence.Index) *Verdict {
 		verdict.Violations += promise.Violations
 	}
 	return verdict
+}
+
+func (r rule) apply(x *evidence.Index) Check {
+	check := Check{Name: r.name, Claim: r.claim}
+	r.judge(x, &check)
+	return check
+}
+
+// worse is needed since a rule that judges a share of its cases, or only the first, can pass for having more of them.
+func worse(strict, lenient Check) Check {
+	if strict.Violations == 0 && lenient.Violations > 0 || strict.wrong() == 0 && lenient.wrong() > 0 {
+		return lenient
+	}
+	return strict
 }
 
 // core returns the rule that shows a promise to have been tested. Relays settle once the best bid is acknowledged,

@@ -58,6 +58,9 @@ func failedGone(x *evidence.Index, c *Check) {
 	first := map[sighting]history.Time{}
 	for _, s := range evidence.InOrder(showings(x), func(s showing) history.Time { return s.when }) {
 		bids := pledges(x, s.key, s.rank, s.when)
+		if x.NoExcuses && len(bids) == 0 { // a valid twin of a failed bid
+			bids = evidence.Filter(x.Auction(s.key).Copies(s.rank), func(bid *history.Bid) bool { return hadFailed(x, bid, s.date) })
+		}
 		if len(bids) == 0 {
 			c.pass()
 			continue

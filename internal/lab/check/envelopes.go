@@ -14,11 +14,11 @@ func revealed(x *evidence.Index, c *Check) {
 		if !envelopeOwed(x, signing, signing.OnChain) {
 			continue
 		}
-		deadline := max(signing.OnChain, x.Run.SlotStart(signing.Slot)).Add(evidence.DeliveryLimit + x.Skew)
+		deadline := max(signing.OnChain, x.Run.SlotStart(signing.Slot)).Add(evidence.DeliveryLimit + x.Margin())
 		if published := x.Release(signing.Slot).Published(signing.Block); published != nil && published.At <= deadline {
 			c.pass()
 		} else {
-			c.fail(signing.Slot, fmt.Sprintf("a block was on the chain, but no beacon node had its envelope within %v", evidence.DeliveryLimit), signing)
+			c.miss(signing.Slot, fmt.Sprintf("a block was on the chain, but no beacon node had its envelope within %v", evidence.DeliveryLimit), signing)
 		}
 	}
 }
@@ -26,6 +26,9 @@ func revealed(x *evidence.Index, c *Check) {
 func envelopeOwed(x *evidence.Index, signing *history.Signing, seenAt history.Time) bool {
 	owes := func(relay history.Relay) bool {
 		seen := &history.Delivery{Call: history.Call{Relay: relay.Name, Sent: seenAt}, Block: signing.Block}
+		if x.NoExcuses { // nothing is owed before the slot
+			seen.Sent = max(seenAt, x.Run.SlotStart(signing.Slot))
+		}
 		return x.DeliveryExcuse(seen) == evidence.NoExcuse
 	}
 	return seenAt != 0 && slices.ContainsFunc(x.Run.Relays, owes)
@@ -41,6 +44,24 @@ func withheld(x *evidence.Index, c *Check) {
 			c.pass()
 		} else {
 			c.fail(signing.Slot, "an envelope was published for a block that was "+flaw, signing, published)
+		}
+	}
+}
+
+// inTime also counts a payload that the beacon node then rejected. A history has no votes, so a block that reached the chain may have had them.
+func inTime(x *evidence.Index, c *Check) {
+	for _, p := range x.Publications {
+		release := x.Release(p.Slot)
+		switch signing, sent := release.Signed(p.Block), release.FirstSent(p.Block); {
+		case p.At.Add(x.Skew) < x.Run.SlotStart(p.Slot):
+			c.fail(p.Slot, "a beacon node was sent a block before its slot", p)
+		case signing == nil:
+		case x.Run.InGloas(p.Slot) && signing.Invalid != "":
+			c.fail(p.Slot, "a beacon node was sent the envelope of an invalid block", signing, p)
+		case signing.OnChain == 0 && sent != nil && sent.Sent > x.SpreadsBy(p.Slot).Add(x.Skew):
+			c.fail(p.Slot, "a beacon node was sent the payload of a late block", sent, p)
+		default:
+			c.pass()
 		}
 	}
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
@@ -71,7 +72,9 @@ func reallyOffered(x *evidence.Index, c *Check) {
 		}
 	}
 	for _, top := range x.Tops {
-		if top.BlockHash != (history.Hash{}) {
+		// A frame may show no bid. With no excuses, that takes a bid that can be withdrawn.
+		mayFall := func(b *history.Bid) bool { return evidence.Replaceable(b) || b.Secured }
+		if top.BlockHash != (history.Hash{}) || x.NoExcuses && (top.Rank != history.Rank{} || !slices.ContainsFunc(x.Auction(top.Key).Bids, mayFall)) {
 			judge(top, top.Relay, top.Key, top.Rank, top.At)
 		}
 	}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/lab/evidence"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
@@ -30,11 +31,15 @@ func gossipLimit(x *evidence.Index, c *Check) {
 	}
 	gossiped := evidence.Filter(x.Offers, func(o *history.Offer) bool { return o.Gossip != nil })
 	for _, offers := range evidence.GroupBy(gossiped, func(o *history.Offer) topic { return topic{o.Key, o.Gossip.ParentRoot} }) {
-		last, bids := offers[len(offers)-1], len(evidence.GroupBy(offers, func(o *history.Offer) history.Rank { return o.Served }))
-		if bids <= last.Gossip.Limit {
+		bids := map[history.Rank]bool{}
+		over := slices.IndexFunc(offers, func(o *history.Offer) bool {
+			bids[o.Served] = true
+			return len(bids) > o.Gossip.Limit
+		})
+		if over < 0 {
 			c.pass()
 		} else {
-			c.fail(last.Slot, fmt.Sprintf("relays gossiped %d bids on one parent, and the builder's limit was %d", bids, last.Gossip.Limit), last)
+			c.fail(offers[over].Slot, fmt.Sprintf("relays gossiped %d bids on one parent, and the builder's limit was %d", len(bids), offers[over].Gossip.Limit), offers[over])
 		}
 	}
 }

@@ -15,13 +15,13 @@ func delivered(x *evidence.Index, c *Check) {
 		published := x.Release(slot).Published(h.First.Block)
 		switch {
 		case h.Success == nil:
-			c.fail(slot, fmt.Sprintf("%s, on the majority side, never delivered a signed block (%s)", relay, h.First.Outcome),
+			c.miss(slot, fmt.Sprintf("%s, on the majority side, never delivered a signed block (%s)", relay, h.First.Outcome),
 				h.Signing, h.First)
 		case h.Success.Answered > deadline:
-			c.fail(slot, fmt.Sprintf("%s took %v to deliver a signed block", relay, between(h.From, h.Success.Answered)),
+			c.miss(slot, fmt.Sprintf("%s took %v to deliver a signed block", relay, between(h.From, h.Success.Answered)),
 				h.Signing, h.First, h.Success)
 		case !x.Run.OutsideChain && (published == nil || published.At > deadline.Add(x.Skew)):
-			c.fail(slot, fmt.Sprintf("%s accepted a signed block, but no beacon node had it within %v", relay, evidence.DeliveryLimit),
+			c.miss(slot, fmt.Sprintf("%s accepted a signed block, but no beacon node had it within %v", relay, evidence.DeliveryLimit),
 				h.Signing, h.Success)
 		default:
 			c.pass()
@@ -43,7 +43,7 @@ func exactPayload(x *evidence.Index, c *Check) {
 	}
 	for _, p := range x.Publications {
 		switch {
-		case p.Content == history.Hash{}:
+		case p.Content == history.Hash{} && !x.NoExcuses:
 		case contentWasBid(x, p.Block, p.Content):
 			c.pass()
 		default:
@@ -52,9 +52,17 @@ func exactPayload(x *evidence.Index, c *Check) {
 	}
 }
 
-// contentWasBid is false only if both sides recorded the contents and they differ.
+// contentWasBid is false if both sides recorded the contents and they differ. With no excuses, it also needs a whole, valid bid.
 func contentWasBid(x *evidence.Index, block history.Block, content history.Hash) bool {
 	var unknown history.Hash
+	matches := func(b *history.Bid) bool {
+		return b.Invalid == "" && !b.Withheld && (b.Content == content || b.Content == unknown || content == unknown)
+	}
+	if x.NoExcuses && !slices.ContainsFunc(x.Auctions(), func(a *evidence.Auction) bool {
+		return a.Key.Slot == block.Slot && slices.ContainsFunc(a.WithBlock(block.BlockHash), matches)
+	}) {
+		return false
+	}
 	signing := x.Release(block.Slot).Signed(block)
 	if signing == nil || content == unknown {
 		return true

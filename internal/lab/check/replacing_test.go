@@ -6,14 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/lab/audit"
 	"github.com/tollgate-relay/tollgate/internal/lab/check"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 	ht "github.com/tollgate-relay/tollgate/internal/lab/history/historytest"
 )
 
-// Both checkers judge these, as they share only the history.
-func TestBothCheckersKnowThatAReplacedBidIsGone(t *testing.T) {
+func TestBothModesKnowThatAReplacedBidIsGone(t *testing.T) {
 	replaceable := func(at int, outcome history.Outcome, value uint8, sequence uint64) history.Bid {
 		b := bid("a", at, outcome, value)
 		b.Sequence = sequence
@@ -21,43 +19,38 @@ func TestBothCheckersKnowThatAReplacedBidIsGone(t *testing.T) {
 	}
 	dated := func(ask history.Ask, date int) history.Ask { ask.Date = ht.At(date); return ask }
 	for name, c := range map[string]struct {
-		seen          history.Record
-		rule, audited string
+		seen history.Record
+		rule string
 	}{
 		"served within the limit": {seen: probe("b", -3501, ok, 9)},
-		"served after it":         {probe("b", -3500, ok, 9), "replaced_gone", "P7-replaced"},
-		"served for a later date": {dated(probe("b", -3540, ok, 9), -3500), "replaced_gone", "P7-replaced"},
+		"served after it":         {probe("b", -3500, ok, 9), "replaced_gone"},
+		"served for a later date": {dated(probe("b", -3540, ok, 9), -3500), "replaced_gone"},
 		"passed over":             {seen: probe("b", -4200, history.NoBid, 0), rule: "stored_stands"},
-		"outbidding a firm bid":   {bid("b", -4500, history.Outbid, 8), "outbid_true", "true-outbid"},
+		"outbidding a firm bid":   {bid("b", -4500, history.Outbid, 8), "outbid_true"},
 		"gossiped": {
-			history.Offer{At: ht.At(-4500), Key: ht.Key, Served: probe("a", 0, ok, 9).Served, Gossip: &history.Gossip{Limit: 1}}, "gossip_is_firm", "P7-gossip",
+			history.Offer{At: ht.At(-4500), Key: ht.Key, Served: probe("a", 0, ok, 9).Served, Gossip: &history.Gossip{Limit: 1}}, "gossip_is_firm",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := ht.Healthy()
 			h.Add(replaceable(-5000, history.Stored, 9, 1), withheld(replaceable(-4000, "not_needed", 2, 2)), c.seen)
-			requireOfBoth(t, h, c.rule, c.audited)
+			requireOfBoth(t, h, c.rule)
 		})
 	}
 }
 
-// requireOfBoth names the rule that each checker must find broken, if any.
-func requireOfBoth(t *testing.T, h *history.History, name, audited string) {
+// requireOfBoth names the rule that must be broken, if any. These histories have no fault, so both modes must find the same.
+func requireOfBoth(t *testing.T, h *history.History, name string) {
 	t.Helper()
+	audit, err := check.JudgeWithoutExcuses(h)
+	require.NoError(t, err)
 	if verdict := check.Judge(h); name == "" {
-		require.Zero(t, verdict.Violations, verdict.String())
+		require.Zero(t, verdict.Violations+audit.Violations, audit.Text(1))
 	} else {
 		require.Positive(t, verdict.Check(name).Violations, verdict.String())
+		require.Positive(t, audit.Check(name).Violations, audit.Text(1))
+		require.Equal(t, verdict.Violations, audit.Violations, audit.Text(1))
 	}
-	verdict, err := audit.Judge(h)
-	require.NoError(t, err)
-	var broken string
-	for _, rule := range verdict.Rules {
-		if len(rule.Breaches) > 0 {
-			broken += rule.Name
-		}
-	}
-	require.Equal(t, audited, broken)
 }
 
 func TestRoundsWithOneDateTestP5OnlyWhereBidsAreReplaceable(t *testing.T) {

@@ -21,7 +21,7 @@ func backInService(x *evidence.Index, c *Check) {
 		case evidence.Answered(asks[first]):
 			c.pass()
 		default:
-			c.fail(asks[first].Slot, fmt.Sprintf("%s was not serving %v after it restarted",
+			c.miss(asks[first].Slot, fmt.Sprintf("%s was not serving %v after it restarted",
 				restart.Relay, between(restart.Fault.End, asks[first].Sent)), restart.Fault, asks[first])
 		}
 	}

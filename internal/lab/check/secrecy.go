@@ -67,7 +67,10 @@ func publishedFirst(x *evidence.Index, c *Check) {
 	}
 	for _, d := range x.Deliveries {
 		switch {
-		case x.Run.OutsideChain || !d.Reveal || d.Outcome != history.OK:
+		case x.Run.OutsideChain || d.Outcome != history.OK:
+		case !d.Reveal && x.NoExcuses && x.Release(d.Slot).Published(d.Block) == nil:
+			c.fail(d.Slot, d.Relay+" accepted a block that no beacon node ever did", d)
+		case !d.Reveal:
 		case public(d.Block, d.Answered):
 			c.pass()
 		default:
@@ -77,10 +80,10 @@ func publishedFirst(x *evidence.Index, c *Check) {
 	for _, read := range x.ReadBacks {
 		switch {
 		case !read.Stranger:
-		case read.Outcome != history.OK || public(history.Block{Slot: read.Slot, BlockHash: read.BlockHash}, read.Answered):
+		case read.Outcome != history.OK || !x.NoExcuses && public(history.Block{Slot: read.Slot, BlockHash: read.BlockHash}, read.Answered):
 			c.pass()
 		default:
-			c.fail(read.Slot, read.Relay+" gave an unpublished payload to someone other than its builder", read)
+			c.fail(read.Slot, read.Relay+" gave a payload to someone other than its builder", read)
 		}
 	}
 }

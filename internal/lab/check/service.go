@@ -20,7 +20,7 @@ func bestAcknowledged(x *evidence.Index, c *Check) {
 			if slices.ContainsFunc(a.Copies(best.Rank), func(bid *history.Bid) bool { return bid.Relay == best.Relay && evidence.Decided(bid) }) {
 				c.pass()
 			} else {
-				c.fail(best.Slot, fmt.Sprintf("%s could reach a working quorum, but its best timely bid ended %q", best.Relay, best.Outcome), best)
+				c.miss(best.Slot, fmt.Sprintf("%s could reach a working quorum, but its best timely bid ended %q", best.Relay, best.Outcome), best)
 			}
 		}
 	}
@@ -35,7 +35,7 @@ func keepsServing(x *evidence.Index, c *Check) {
 			if before := atRelay[i]; evidence.Answered(before) || evidence.Answered(ask) || ask.Sent < before.Answered {
 				c.pass()
 			} else {
-				c.fail(ask.Slot, ask.Relay+" could reach a working quorum, but refused two header requests in a row", before, ask)
+				c.miss(ask.Slot, ask.Relay+" could reach a working quorum, but refused two header requests in a row", before, ask)
 			}
 		}
 	}

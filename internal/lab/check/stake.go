@@ -15,10 +15,14 @@ func debtsOnChain(x *evidence.Index) []*history.Debt {
 // stakeRepaid excuses only a whole payload that no relay was bound to deliver, or that the script dropped. Collateral repays as a block does.
 func stakeRepaid(x *evidence.Index, c *Check) {
 	for _, debt := range debtsOnChain(x) {
-		if debt.Repaid() || spendsCollateral(x, debt.Block) != nil || debt.Dropped || fairlyMissed(x, debt.Block) {
+		why := fmt.Sprintf("the stake owes %s wei for a block that paid it %s, and no fault explains that", debt.Owed, debt.Paid)
+		switch {
+		case debt.Repaid() || !x.NoExcuses && spendsCollateral(x, debt.Block) != nil || debt.Dropped || fairlyMissed(x, debt.Block):
 			c.pass()
-		} else {
-			c.fail(debt.Slot, fmt.Sprintf("the stake owes %s wei for a block that paid it %s, and no fault explains that", debt.Owed, debt.Paid), debt)
+		case x.Release(debt.Slot).Published(debt.Block) == nil:
+			c.miss(debt.Slot, why, debt)
+		default:
+			c.fail(debt.Slot, why, debt)
 		}
 	}
 }
@@ -40,8 +44,14 @@ func fairlyMissed(x *evidence.Index, block history.Block) bool {
 func stakeStops(x *evidence.Index, c *Check) {
 	debts, sent := debtsOnChain(x), func(r *history.Resume) history.Time { return r.Sent }
 	for _, debt := range debts {
+		by := x.Cutoff(debt.Slot)
+		if x.NoExcuses {
+			by = min(by, x.SpreadsBy(debt.Slot))
+		}
 		lost := slices.IndexFunc(debts, func(earlier *history.Debt) bool {
-			return earlier.Slot < debt.Slot && !earlier.Repaid() && !x.ResumedBy(earlier, x.Cutoff(debt.Slot), sent)
+			missed := x.NoExcuses && (earlier.Dropped || x.Release(earlier.Slot).Published(earlier.Block) == nil)
+			before := earlier.Slot < debt.Slot || x.NoExcuses && earlier.Slot == debt.Slot && earlier != debt
+			return before && (missed || !earlier.Repaid()) && !x.ResumedBy(earlier, by, sent)
 		})
 		if lost < 0 {
 			c.pass()

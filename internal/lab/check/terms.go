@@ -26,12 +26,7 @@ func termsKept(x *evidence.Index, c *Check) {
 		if len(judged) == 0 || len(asked) == 0 && !slices.ContainsFunc(judged, (*history.Bid).Unwanted) {
 			continue
 		}
-		from, until := x.Run.SlotStart(a.Key.Slot).Add(-termsLead*x.Run.SlotDuration), x.Run.SlotStart(a.Key.Slot+1)
-		for _, bid := range judged {
-			if evidence.Stored(bid) || bid.Unwanted() {
-				until = min(until, bid.Answered)
-			}
-		}
+		from, until := x.Run.SlotStart(a.Key.Slot).Add(-termsLead*x.Run.SlotDuration), fixedBy(x, a.Key, judged)
 		var against []history.Record
 		explained := false
 		for _, terms := range inForce(x, asked, func(t *history.Terms) *history.Call { return &t.Call }, from, until) {
@@ -49,6 +44,22 @@ func termsKept(x *evidence.Index, c *Check) {
 			c.fail(a.Key.Slot, "whichever terms and list were in force, a relay judged some bid by others", against...)
 		}
 	}
+}
+
+// fixedBy returns the first answer that depended on an auction's terms.
+func fixedBy(x *evidence.Index, key history.Key, bids []*history.Bid) history.Time {
+	until := x.Run.SlotStart(key.Slot + 1)
+	for _, bid := range bids {
+		if evidence.Stored(bid) || bid.Unwanted() {
+			until = min(until, bid.Answered)
+		}
+	}
+	for _, ask := range x.Asks {
+		if x.NoExcuses && ask.Key == key && ask.Outcome == history.OK {
+			until = min(until, ask.Answered)
+		}
+	}
+	return until
 }
 
 // listsUnder returns what some terms may have avoided in a period: a list in force, with the one that they keep.
@@ -117,8 +128,9 @@ func inForce[T any](x *evidence.Index, changes []*T, callOf func(*T) *history.Ca
 	}
 	possible := evidence.Filter(changes, func(change *T) bool {
 		call := callOf(change)
-		inDoubt := call.Outcome == history.NoAnswer || call.Outcome == history.Outcome(auction.Unavailable)
-		return call.Sent <= until.Add(x.Skew) && (inDoubt || call.Outcome == history.OK && !replacedAfter(call.Answered))
+		failed := call.Outcome == history.Outcome(auction.Unavailable)
+		mayLandLater := call.Outcome == history.NoAnswer || failed && !x.NoExcuses
+		return call.Sent <= until.Add(x.Skew) && (mayLandLater || (failed || call.Outcome == history.OK) && !replacedAfter(call.Answered))
 	})
 	if !replacedAfter(0) {
 		possible = append(possible, new(T))

@@ -51,6 +51,8 @@ type Check struct {
 	// Judged counts the cases to which the rule applied.
 	Judged     int `json:"judged"`
 	Violations int `json:"violations"`
+	// Missed counts those of the violations in which an answer was late or absent, and not wrong.
+	Missed int `json:"missed,omitempty"`
 	// Note says what the counts leave out.
 	Note string `json:"note,omitempty"`
 	// Examples explains the first few violations.
@@ -62,6 +64,11 @@ type Violation struct {
 	Slot        uint64         `json:"slot"`
 	Explanation string         `json:"explanation"`
 	Records     []history.Line `json:"records"`
+	// Faults were in force then or shortly before. Only an audit lists them.
+	Faults []string `json:"faults,omitempty"`
+
+	// call is the last of the records that is a request, if any is.
+	call *history.Call
 }
 
 func (c *Check) pass() { c.Judged++ }
@@ -75,8 +82,29 @@ func (c *Check) fail(slot uint64, explanation string, records ...history.Record)
 	violation := Violation{Slot: slot, Explanation: explanation}
 	for _, record := range records {
 		violation.Records = append(violation.Records, history.LineOf(record))
+		if request, is := record.(interface{ Request() *history.Call }); is {
+			violation.call = request.Request()
+		}
 	}
 	c.Examples = append(c.Examples, violation)
+}
+
+// miss is fail for an answer that was late or absent.
+func (c *Check) miss(slot uint64, explanation string, records ...history.Record) {
+	c.Missed++
+	c.fail(slot, explanation, records...)
+}
+
+func (c *Check) wrong() int { return c.Violations - c.Missed }
+
+// Wrong counts the violations that are wrong answers.
+func (v *Verdict) Wrong() (wrong int) {
+	for _, promise := range v.Promises {
+		for _, check := range promise.Checks {
+			wrong += check.wrong()
+		}
+	}
+	return wrong
 }
 
 // Check returns the result of the named rule, or nil if there is no such rule.
@@ -92,12 +120,14 @@ func (v *Verdict) Check(name string) *Check {
 }
 
 // String lists each promise with its checks, and explains the first violations.
-func (v *Verdict) String() string {
+func (v *Verdict) String() string { return v.text(printedExamples) }
+
+func (v *Verdict) text(examples int) string {
 	var text strings.Builder
 	for _, promise := range v.Promises {
 		fmt.Fprintf(&text, "%s %s: %s\n", promise.Name, strings.ToUpper(string(promise.Status)), promise.heading())
 		for _, check := range promise.Checks {
-			check.describe(&text)
+			check.describe(&text, examples)
 		}
 	}
 	fmt.Fprintf(&text, "Violations: %d\n", v.Violations)
@@ -141,7 +171,7 @@ func (v *Verdict) Summary() string {
 	return text
 }
 
-func (c *Check) describe(text *strings.Builder) {
+func (c *Check) describe(text *strings.Builder, examples int) {
 	fmt.Fprintf(text, "  %9d judged  %s", c.Judged, c.Claim)
 	if c.Note != "" {
 		fmt.Fprintf(text, " (%s)", c.Note)
@@ -150,8 +180,9 @@ func (c *Check) describe(text *strings.Builder) {
 		fmt.Fprintf(text, ": %d VIOLATED", c.Violations)
 	}
 	text.WriteByte('\n')
-	for _, example := range c.Examples[:min(len(c.Examples), printedExamples)] {
+	for _, example := range c.Examples[:min(len(c.Examples), examples)] {
 		fmt.Fprintf(text, "      slot %d: %s\n", example.Slot, example.Explanation)
+		writeFaults(text, example.Faults)
 		for _, record := range example.Records {
 			if line, err := json.Marshal(record); err == nil {
 				fmt.Fprintf(text, "        %s\n", line)

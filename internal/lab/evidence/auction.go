@@ -23,12 +23,12 @@ type Auction struct {
 	byBlock map[history.Hash][]*history.Bid
 }
 
-func indexAuctions(bids []*history.Bid) map[history.Key]*Auction {
+func indexAuctions(bids []*history.Bid, acknowledged func(*history.Bid) bool) map[history.Key]*Auction {
 	auctions := make(map[history.Key]*Auction)
 	for _, group := range GroupBy(bids, func(b *history.Bid) history.Key { return b.Key }) {
 		sent := func(b *history.Bid) history.Time { return b.Sent }
 		a := &Auction{Key: group[0].Key, Bids: InOrder(group, sent), byBlock: make(map[history.Hash][]*history.Bid)}
-		a.Acknowledged = NewLadder(Filter(a.Bids, Acknowledged), func(b *history.Bid) history.Time { return b.Answered })
+		a.Acknowledged = NewLadder(Filter(a.Bids, acknowledged), func(b *history.Bid) history.Time { return b.Answered })
 		a.Storable = NewLadder(Filter(a.Bids, func(b *history.Bid) bool { return MayBeStored(b) && !Replaceable(b) }), sent)
 		a.lanes = GroupBy(Filter(a.Bids, Replaceable), func(b *history.Bid) history.PublicKey { return b.Builder })
 		for _, bid := range a.Bids {

@@ -22,6 +22,8 @@ type Chain struct {
 	// slotOpened[slot][region] is the same for any parent.
 	slotOpened map[uint64]map[string]history.Time
 	absences   map[history.Hash][]*absence
+	// events has each parent's, in time order.
+	events map[history.Hash][]*history.ChainEvent
 	// heard has the auctions that were announced while some relay listened. A relay can only say of the others that they have no bid.
 	heard map[history.Key]bool
 }
@@ -39,9 +41,11 @@ func newChain(h *history.History, network *Network) *Chain {
 		opened:     make(map[history.Key]map[string]history.Time),
 		slotOpened: make(map[uint64]map[string]history.Time),
 		absences:   make(map[history.Hash][]*absence),
+		events:     make(map[history.Hash][]*history.ChainEvent),
 		heard:      make(map[history.Key]bool),
 	}
 	for _, event := range InOrder(h.ChainEvents, func(e *history.ChainEvent) history.Time { return e.At }) {
+		c.events[event.Parent] = append(c.events[event.Parent], event)
 		if event.Kind == history.Abandoned {
 			c.absences[event.Parent] = append(c.absences[event.Parent], &absence{event, forever})
 			continue
@@ -148,6 +152,11 @@ func (c *Chain) Abandonment(call *history.Call, key history.Key, served bool) []
 func (c *Chain) seenBy(relay int, key history.Key, window span, served bool) *history.ChainEvent {
 	region := c.network.relays[relay].Region
 	window.to = window.to.Add(c.skew)
+	if c.network.noExcuses && served {
+		if event := c.said(region, key, window, history.Abandoned); event != nil {
+			return event
+		}
+	}
 	for _, a := range c.absences[key.Parent] {
 		if a.Region == region && a.Slot == key.Slot && (span{a.At, a.until}).covers(window) &&
 			c.network.listened(relay, window, served) && !c.leftBehind(region, key.Slot, window.to) {
@@ -155,6 +164,37 @@ func (c *Chain) seenBy(relay int, key history.Key, window span, served bool) *hi
 		}
 	}
 	return nil
+}
+
+// said returns a feed's last word on an auction, if that was of some kinds for a whole span.
+func (c *Chain) said(region string, key history.Key, during span, kinds ...history.ChainEventKind) (last *history.ChainEvent) {
+	for _, event := range c.events[key.Parent] {
+		switch {
+		case event.At > during.to || event.Region != region || event.Kind == history.Opened && event.Slot != key.Slot:
+		case !slices.Contains(kinds, event.Kind):
+			last = nil
+		case event.At <= during.from:
+			last = event
+		}
+	}
+	return last
+}
+
+// OpenAtMost reports whether most feeds had an auction open from one moment to another.
+func (c *Chain) OpenAtMost(key history.Key, from, to history.Time) bool {
+	return c.network.most(func(region string) bool {
+		return c.said(region, key, span{from, to}, history.Opened, history.Revived) != nil
+	})
+}
+
+// Undisputed reports whether every feed had an auction open during a call, and for long enough before it for all relays to know.
+func (c *Chain) Undisputed(call *history.Call, key history.Key) bool {
+	for region := range c.network.regions {
+		if c.said(region, key, span{call.Sent.Add(-Grace - c.delay), call.Answered.Add(c.skew)}, history.Opened, history.Revived) == nil {
+			return false
+		}
+	}
+	return true
 }
 
 // leftBehind reports whether another feed had moved on to a slot that this one had not.

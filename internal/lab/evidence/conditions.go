@@ -84,6 +84,9 @@ func (c *Conditions) MajoritySide(relay string) bool {
 // Working reports whether a relay has no excuse to refuse, though it may be slow: its
 // clock is right, it has CPU, and it reaches a quorum of working disks by some path of working links.
 func (c *Conditions) Working(relay string) bool {
+	if c.network.noExcuses {
+		return c.MajoritySide(relay)
+	}
 	i := c.network.numbers[relay]
 	return c.Healthy() || c.MajoritySide(relay) && c.standing(i).working && !c.suffering[history.ClockOffset][i] && !c.Starved(relay)
 }
@@ -96,7 +99,7 @@ func (c *Conditions) Starved(relay string) bool {
 // Obliged reports whether a relay is on the majority side with no excuse to be
 // slow or to refuse: its clock is right, and it has a quorum with sound links and disks.
 func (c *Conditions) Obliged(relay string) bool {
-	return c.Healthy() || c.Working(relay) && c.standing(c.network.numbers[relay]).obliged
+	return c.Healthy() || c.Working(relay) && (c.network.noExcuses || c.standing(c.network.numbers[relay]).obliged)
 }
 
 // CutOff reports whether a known relay is out of touch with every quorum.
@@ -105,16 +108,12 @@ func (c *Conditions) CutOff(relay string) bool {
 	return known && !c.Healthy() && !c.standing(i).quorate
 }
 
-// CanStore reports whether a relay can reach a working disk in most regions.
-func (c *Conditions) CanStore(relay string) bool {
+// CanStore reports whether a relay can reach a disk in most regions that syncs within a time. Near says which regions count.
+func (c *Conditions) CanStore(relay string, within time.Duration, near func(region string) bool) bool {
 	i, known := c.network.numbers[relay]
-	if !known || c.Healthy() {
-		return true
-	}
-	peers := c.standing(i).peers
-	return c.network.most(func(region string) bool {
-		return slices.ContainsFunc(c.network.regions[region], func(peer int) bool {
-			return peers[peer] && !c.suffering[history.FailingDisk][peer]
+	return !known || c.network.hasInMost(func(peer int) bool {
+		return near(c.network.relays[peer].Region) && (c.Healthy() || c.standing(i).peers[peer]) && !slices.ContainsFunc(c.faults, func(f *fault) bool {
+			return f.afflicts(peer) && (f.Kind == history.FailingDisk || f.Kind == history.SlowDisk && f.Delay > within)
 		})
 	})
 }

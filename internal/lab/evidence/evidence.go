@@ -32,18 +32,39 @@ type Index struct {
 	Chain   *Chain
 	// Skew is the margin for comparing times that different recorders may have read.
 	Skew time.Duration
+	// NoExcuses is set if only the promises' plain words count. See NewWithoutExcuses.
+	NoExcuses bool
 
 	auctions map[history.Key]*Auction
 	releases map[uint64]*Release
 }
 
 // New indexes a history without changing it.
-func New(h *history.History) *Index {
-	x := &Index{History: h, Skew: h.Run.ClockUncertainty, Network: newNetwork(h)}
+func New(h *history.History) *Index { return newIndex(h, false) }
+
+// NewWithoutExcuses is New for a judge that lets a relay off only while it is stopped, or can reach no running relay
+// in most regions. Who votes, bad disks, links, clocks and feeds, and the time to recover excuse nothing.
+func NewWithoutExcuses(h *history.History) *Index { return newIndex(h, true) }
+
+func newIndex(h *history.History, noExcuses bool) *Index {
+	x := &Index{History: h, Skew: h.Run.ClockUncertainty, NoExcuses: noExcuses, Network: newNetwork(h, noExcuses)}
 	x.Chain = newChain(h, x.Network)
-	x.auctions = indexAuctions(h.Bids)
+	x.auctions = indexAuctions(h.Bids, x.Acknowledged)
 	x.releases = indexReleases(h)
 	return x
+}
+
+// Acknowledged reports whether a bid's answer binds the relays. With no excuses, so does that to a spoilt twin of a valid bid.
+func (x *Index) Acknowledged(bid *history.Bid) bool {
+	return Acknowledged(bid) || x.NoExcuses && bid.Outcome == history.OK
+}
+
+// Margin is Skew, for the comparisons in which it only gives a relay more time.
+func (x *Index) Margin() time.Duration {
+	if x.NoExcuses {
+		return 0
+	}
+	return x.Skew
 }
 
 // Auction returns the bids for a key, which may be none.

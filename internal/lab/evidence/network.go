@@ -3,6 +3,8 @@ package evidence
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -15,12 +17,13 @@ const forever = history.Time(math.MaxInt64)
 
 // Network answers questions about the faults on record.
 type Network struct {
-	relays   []history.Relay
-	numbers  map[string]int
-	regions  map[string][]int
-	faults   []*fault
-	seatings []*seating
-	cache    map[string]*Conditions
+	relays    []history.Relay
+	numbers   map[string]int
+	regions   map[string][]int
+	faults    []*fault
+	seatings  []*seating
+	cache     map[string]*Conditions
+	noExcuses bool
 }
 
 // span is a closed interval of time.
@@ -42,9 +45,9 @@ type fault struct {
 	resumesAt uint64
 }
 
-func newNetwork(h *history.History) *Network {
+func newNetwork(h *history.History, noExcuses bool) *Network {
 	n := &Network{
-		relays: h.Run.Relays, numbers: make(map[string]int),
+		relays: h.Run.Relays, noExcuses: noExcuses, numbers: make(map[string]int),
 		regions: make(map[string][]int), cache: make(map[string]*Conditions),
 	}
 	for i, relay := range n.relays {
@@ -67,8 +70,10 @@ func newNetwork(h *history.History) *Network {
 		}
 	}
 	n.findSeatings(h)
-	n.findReturns(h)
-	n.findColdStarts(&h.Run)
+	if !noExcuses {
+		n.findReturns(h)
+		n.findColdStarts(&h.Run)
+	}
 	return n
 }
 
@@ -85,7 +90,9 @@ func (n *Network) newFault(record *history.Fault, skew time.Duration) *fault {
 	f.possible = span{f.Start.Add(-skew), forever}
 	if f.End != 0 {
 		recovery := Grace
-		if f.restarts() {
+		if n.noExcuses {
+			recovery = 0
+		} else if f.restarts() {
 			recovery = RestartLimit
 		}
 		f.certain.to = cmp.Or(f.Lifting, f.End).Add(-skew)
@@ -99,11 +106,44 @@ func (n *Network) resolve(names []string) []int {
 	for _, name := range names {
 		if i, known := n.numbers[name]; known {
 			relays = append(relays, i)
+		} else if name == "all" {
+			relays = append(relays, slices.Sorted(maps.Values(n.numbers))...)
 		} else {
 			relays = append(relays, n.regions[name]...)
 		}
 	}
 	return relays
+}
+
+// CheckNames fails if a fault names neither a relay nor a region, and so would count for nothing.
+func (n *Network) CheckNames() error {
+	for _, f := range n.faults {
+		for _, name := range slices.Concat(f.Relays, f.Others) {
+			if len(n.resolve([]string{name})) == 0 {
+				return fmt.Errorf("fault %d: %q is neither a relay nor a region", f.ID, name)
+			}
+		}
+	}
+	return nil
+}
+
+// FaultsBetween lists the faults that may have been in force between two moments.
+func (n *Network) FaultsBetween(from, to history.Time) (faults []*history.Fault) {
+	for _, f := range n.faults {
+		if f.possible.overlaps(span{from, to}) {
+			faults = append(faults, f.Fault)
+		}
+	}
+	return faults
+}
+
+// InMostRegions reports whether most regions have one of some relays.
+func (n *Network) InMostRegions(relays []string) bool {
+	return n.hasInMost(func(relay int) bool { return slices.Contains(relays, n.relays[relay].Name) })
+}
+
+func (n *Network) hasInMost(test func(relay int) bool) bool {
+	return n.most(func(region string) bool { return slices.ContainsFunc(n.regions[region], test) })
 }
 
 // During returns the worst that the network may have been for a slot's requests

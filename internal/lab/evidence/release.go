@@ -119,12 +119,41 @@ func (x *Index) Handovers() []Handover {
 }
 
 func (x *Index) clockStart(attempt *history.Delivery) history.Time {
-	return max(attempt.Sent, x.Run.SlotStart(attempt.Slot).Add(x.Skew))
+	return max(attempt.Sent, x.Run.SlotStart(attempt.Slot).Add(x.Margin()))
+}
+
+// SpreadsBy is the last moment at which a block can leave its proposer and still reach the attesters.
+func (x *Index) SpreadsBy(slot uint64) history.Time {
+	return x.Run.SlotStart(slot).Add(x.Run.AttestationsDue(slot) - x.Run.LengthOf(slot)/24)
+}
+
+// FirstSent returns the first attempt to hand a block to any relay, or nil.
+func (r *Release) FirstSent(block history.Block) *history.Delivery {
+	if i := slices.IndexFunc(r.Deliveries, func(d *history.Delivery) bool { return SameBlock(d.Block, block) }); i >= 0 {
+		return r.Deliveries[i]
+	}
+	return nil
+}
+
+// Good reports whether an attempt's block is valid, is the only one signed for its slot, and first left in time.
+func (x *Index) Good(attempt *history.Delivery) bool {
+	release := x.Release(attempt.Slot)
+	signing, first := release.Signed(attempt.Block), release.FirstSent(attempt.Block)
+	timely := func(d *history.Delivery) bool {
+		return d != nil && signing.At <= d.Sent.Add(x.Skew) && d.Sent <= x.SpreadsBy(d.Slot)
+	}
+	return signing != nil && signing.Invalid == "" && (timely(attempt) || timely(first)) &&
+		!slices.ContainsFunc(release.Signings, func(s *history.Signing) bool { return !s.Forged && !SameBlock(s.Block, attempt.Block) })
 }
 
 // DeliveryExcuse applies P4's conditions: one valid block, for a served header, sent on
 // time to a relay that stays on the majority side.
 func (x *Index) DeliveryExcuse(attempt *history.Delivery) Excuse {
+	deadline := x.clockStart(attempt).Add(DeliveryLimit)
+	conditions := x.Network.During(attempt.Slot, attempt.Sent, deadline)
+	if x.NoExcuses && x.Good(attempt) {
+		return conditions.excuse(attempt.Relay)
+	}
 	release := x.Release(attempt.Slot)
 	signing := release.Signed(attempt.Block)
 	if signing == nil || signing.Invalid != "" || signing.At > attempt.Sent.Add(x.Skew) || !release.served[attempt.BlockHash] {
@@ -133,7 +162,6 @@ func (x *Index) DeliveryExcuse(attempt *history.Delivery) Excuse {
 	if attempt.Sent > x.Cutoff(attempt.Slot).Add(-x.Run.LengthOf(attempt.Slot)/24) { // a block needs time to spread
 		return TooLate
 	}
-	deadline := x.clockStart(attempt).Add(DeliveryLimit)
 	for _, other := range release.Signings {
 		signedTwice := !other.Forged && !SameBlock(other.Block, attempt.Block) && other.At <= deadline.Add(x.Skew)
 		wasTheForgery := other.Forged && SameBlock(other.Block, attempt.Block) &&
@@ -145,7 +173,6 @@ func (x *Index) DeliveryExcuse(attempt *history.Delivery) Excuse {
 	if x.undoneByReorg(signing) {
 		return DeadParent
 	}
-	conditions := x.Network.During(attempt.Slot, attempt.Sent, deadline)
 	if conditions.Working(attempt.Relay) && !conditions.Obliged(attempt.Relay) {
 		return Impaired // the promise is one of speed
 	}

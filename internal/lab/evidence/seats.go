@@ -66,8 +66,11 @@ func (n *Network) quorumOf(s *seating, test func(relay int) bool) bool {
 }
 
 // quorum reports whether the test holds for a quorum. Around a move, the
-// worst case needs one of each seating, and the best case one of either.
+// worst case needs one of each seating, and the best case one of either. With no excuses, any relay stands for its region.
 func (c *Conditions) quorum(test func(relay int) bool) bool {
+	if c.network.noExcuses && !c.best {
+		return c.network.hasInMost(test)
+	}
 	held := Filter(c.seatings, func(s *seating) bool { return c.network.quorumOf(s, test) })
 	return len(held) == len(c.seatings) || c.best && len(held) > 0
 }

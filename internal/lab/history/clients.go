@@ -59,6 +59,9 @@ type Call struct {
 	Detail string `json:"detail,omitempty"`
 }
 
+// Request gives the call of any record that has one.
+func (c *Call) Request() *Call { return c }
+
 // Began returns the time from which the call's latency counts.
 func (c *Call) Began() Time { return cmp.Or(c.Due, c.Sent) }
 

@@ -4,12 +4,14 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"runtime"
+	"strings"
 	"sync"
 )
 
@@ -18,19 +20,44 @@ const (
 	batchLines   = 1 << 14
 )
 
+// ErrTorn comes once every line before the last has been added.
+var ErrTorn = errors.New("the last line is torn, as by a power loss")
+
 // ReadFiles merges history files.
 func ReadFiles(paths ...string) (*History, error) {
 	h := new(History)
 	for _, path := range paths {
-		file, err := os.Open(path) //nolint:gosec // the user names the file
-		if err != nil {
+		if err := h.ReadFile(path); err != nil {
 			return nil, err
-		}
-		if err := errors.Join(h.Read(file), file.Close()); err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	return h, nil
+}
+
+// ReadFile adds a file's records. One whose name ends in .gz is gzipped.
+func (h *History) ReadFile(path string) error {
+	file, err := os.Open(path) //nolint:gosec // the user names the file
+	if err != nil {
+		return err
+	}
+	var text io.Reader = file
+	if strings.HasSuffix(path, ".gz") {
+		text, err = gzip.NewReader(file)
+	}
+	if err == nil {
+		err = h.Read(text)
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func wholeLines(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	if atEOF && !bytes.Contains(data, []byte("\n")) && bytes.HasPrefix(data, []byte("{")) && !json.Valid(data) {
+		return 0, nil, ErrTorn
+	}
+	return bufio.ScanLines(data, atEOF)
 }
 
 // Read adds the records of a history file. A line that it cannot understand is
@@ -38,6 +65,7 @@ func ReadFiles(paths ...string) (*History, error) {
 func (h *History) Read(file io.Reader) error {
 	scanner := bufio.NewScanner(file)
 	scanner.Buffer(make([]byte, 1<<16), maxLineBytes)
+	scanner.Split(wholeLines)
 	for first := 1; ; first += batchLines {
 		var batch [][]byte
 		for len(batch) < batchLines && scanner.Scan() {

@@ -1,49 +1,16 @@
-package audit
+package history
 
 import (
-	"bytes"
-	"compress/gzip"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
-
-// ReadFile adds a history file, which may be gzipped. It reports whether it
-// dropped a last line that was torn, as by a power loss.
-func ReadFile(h *history.History, path string) (torn bool, err error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return false, err
-	}
-	if strings.HasSuffix(path, ".gz") {
-		unzipped, err := gzip.NewReader(bytes.NewReader(text))
-		if err == nil {
-			text, err = io.ReadAll(unzipped)
-		}
-		if err != nil {
-			return false, fmt.Errorf("%s: %w", path, err)
-		}
-	}
-	whole := bytes.LastIndexByte(text, '\n') + 1
-	if torn = whole < len(text) && !json.Valid(text[whole:]); torn {
-		text = text[:whole]
-	}
-	if err := h.Read(bytes.NewReader(text)); err != nil {
-		return false, fmt.Errorf("%s: %w", path, err)
-	}
-	return torn, nil
-}
 
 // AddFaults adds faults that no program recorded, one a line, as KIND START END
 // RELAYS [OTHERS]. Each took hold and was undone within slack of its times.
-func AddFaults(h *history.History, text string, slack time.Duration) error {
+func (h *History) AddFaults(text string, slack time.Duration) error {
 	for i, line := range strings.Split(text, "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		fields := strings.Fields(line)
@@ -60,7 +27,7 @@ func AddFaults(h *history.History, text string, slack time.Duration) error {
 	return nil
 }
 
-func parseFault(fields []string, slack time.Duration) (f history.Fault, err error) {
+func parseFault(fields []string, slack time.Duration) (f Fault, err error) {
 	if len(fields) < 4 || len(fields) > 5 {
 		return f, errors.New("want KIND START END RELAYS [OTHERS]")
 	}
@@ -72,7 +39,7 @@ func parseFault(fields []string, slack time.Duration) (f history.Fault, err erro
 	start, startErr := parseSeconds(fields[1])
 	f.Start, f.Applied = start.Add(-slack), start.Add(slack)
 	if fields[2] != "-" {
-		var end history.Time
+		var end Time
 		if end, err = parseSeconds(fields[2]); err == nil && end < start {
 			err = errors.New("the fault ends before it starts")
 		}
@@ -81,10 +48,10 @@ func parseFault(fields []string, slack time.Duration) (f history.Fault, err erro
 	return f, errors.Join(f.Kind.UnmarshalText([]byte(kind)), startErr, err)
 }
 
-func parseSeconds(text string) (history.Time, error) {
+func parseSeconds(text string) (Time, error) {
 	seconds, err := strconv.ParseFloat(text, 64)
 	if err != nil || !(seconds > 0 && seconds < 1<<32) {
 		return 0, fmt.Errorf("%q is not a time in Unix seconds", text)
 	}
-	return history.Time(seconds * 1e9), nil
+	return Time(seconds * 1e9), nil
 }
