@@ -42,7 +42,7 @@ type (
 	Code = auction.Code
 )
 
-// The codes that a healthy builder meets. docs/builders.md lists the rest,
+// The codes that a healthy builder meets. docs/builder-api.md lists the rest,
 // each of which names a fault in the bid.
 const (
 	// Saved is the only acknowledgement.

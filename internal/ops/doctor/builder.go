@@ -38,7 +38,7 @@ func (e *exam) checkBuilder(ctx context.Context, network *eth.Network) {
 		builder.Index, builder.Status, config.InEther(builder.Balance), config.Address(builder.WithdrawalAddress))
 	switch captured := onchain.CheckOwner(builder, ours.WithdrawalAddress); {
 	case network.InIzar(network.SlotAt(time.Now())) && (err != nil || builder.Status == beacon.Unknown):
-		e.fail("builder", "cannot find the builder by its post-quantum key", "see the finding on the pq key, and Izar in docs/gloas.md")
+		e.fail("builder", "cannot find the builder by its post-quantum key", "see the finding on the pq key, and docs/izar.md")
 	case err != nil:
 		e.fail("builder", "cannot look the builder up: "+err.Error(), "wait until the node is in sync, and its head is in Gloas")
 	case builder.Status == beacon.Unknown:

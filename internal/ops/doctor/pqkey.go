@@ -15,7 +15,7 @@ func (e *exam) checkPQKey(ctx context.Context, network *eth.Network) {
 	if network == nil || e.setup.Roster.OnChainBuilder == nil {
 		return
 	}
-	const fix = "follow Izar in docs/gloas.md, and fund the stake before that fork closes deposits"
+	const fix = "follow docs/izar.md, and fund the stake before that fork closes deposits"
 	check := onchain.PQCheck{Chain: e.beacon, Keys: func() config.BuilderKeys { return e.setup.BuilderKeys }, Policy: e.setup.Roster.Policy}
 	fork, _ := network.ForkAt(network.SlotAt(time.Now()))
 	switch s := check.Look(ctx); {
