@@ -207,7 +207,7 @@ func TestAnUnknownForkIsReportedAndThenMakesTheRelayUnready(t *testing.T) {
 	var s status.Status
 	require.NoError(t, status.Fetch(t.Context(), strings.TrimPrefix(n.Relays()[usEast].AdminURL(), "http://"), "/status", &s))
 	require.Equal(t, new(auction.Slot(2)), s.UnsupportedFrom)
-	require.Contains(t, fmt.Sprint(s.Problems), "later")
+	require.Contains(t, fmt.Sprint(s.Problems), "cannot serve the fork later that begins at slot 2")
 
 	sleepUntil(n.eth.SlotStart(2).Add(50 * time.Millisecond))
 	answer := n.call(t, usEast, statusPath, jsonType, nil)

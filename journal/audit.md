@@ -234,6 +234,6 @@ Believing any report would let a minority talk its way out of being cut off. Sam
 
 ## A crowd with no evidence
 
-Every bid of `replacing-crowd` is replaceable, so none was acknowledged, and P1 and P2 had no case. Traffic with no firm bidder now gets 20 firm bids a slot, of a few gwei, drawn after all others so that a seed's crowd is unchanged.
-They also give the auction a floor, so such a run's share of time with no bid can no longer be compared with earlier ones.
+Every bid of `replacing-crowd` is replaceable, so none was acknowledged, and P1 and P2 had no case. `replacing-crowd-firm` adds 20 firm bids a slot, of a few gwei, drawn after all others so that a seed's crowd is unchanged.
+They also give the auction a floor, which hides any time with no bid. They were at first added to `replacing-crowd` itself, and a second reader put that workload back as it was.
 P5 was tested all along, by rounds with one date. The verdict looked only at the settled round, which waits for answers that replaceable bids get after headers have stopped.

@@ -1006,7 +1006,7 @@ These [have had a second reader](testing-the-bid-path.md#second-reading), who re
 
 The simulator's disk now has the store's `kept-from` record, and its corrupt copies name their slot. No check or existing test changed for that.
 
-## Room for a drawn proposer's block (awaiting a second reader)
+## Room for a drawn proposer's block (read below)
 
 `P4-delivered` demanded some payloads that P6 forbids, since [the claim's journeys outlasted a short slot](bugs/short-slots-in-the-simulator.md#the-same-for-drawn-proposers). The check is unchanged, and demands the same deliveries within the same second.
 Such a slot's attestations are now put off, as `demandAuction` already did. That is only before Gloas, and only for a faithful block whose delivery is demanded. It goes by the relay's farthest region, so a block whose quorum is nearer gets up to about 100 ms that it did not need.
@@ -1025,7 +1025,7 @@ These await a second reader. No mutant was dropped, and no rule proved redundant
 - "A roster that makes way takes no pledge" survived because `wouldTake` repeats the check in `take`, and the mutant removed only one. It now edits `Changing`, which only those two call.
 - Mutants that took hundreds of seeds, or were not caught in half a minute, now name a story.
 
-## Awaiting a second reader: the onset of overload
+## The onset of overload (read below)
 
 - `TestASlotSellsOnFullCoresOrInterfacesAndTheNextIsAsFastAsEver` has lost its S10 mark, and `sellUnder` no longer folds `available` violations into its result. Limits, workloads and seeds are unchanged.
 - S10's mark is now on the new `TestASlotSellsThoughOneBidFillsAnInterfaceForLong`.
@@ -1112,7 +1112,7 @@ That reader changed one test, which awaits another: `TestManyReadersOfLargeBidsA
 
 **Second reading (a model): as strict, but for one line.** The test of slow uploads allowed a lone one any hold up to 200 ms, where it had an exact figure. It has one again, which awaits another reader.
 
-## Mutants after the redesigns (awaits a second reader)
+## Mutants after the redesigns (read below)
 
 - "An upload that does not end is passed over" survived its story, whose upload now counts as stalled before the rule is needed. `TestAnUploadThatTricklesKeepsNoBetterBidOut` is that story with a builder that never stalls, and catches it. The old story stays.
 - "Recovery waits out old votes" survived, since its story left the restarted voters too little time to hear a quorum. `TestVotersThatForgotTheirVotesWaitThoughAQuorumVouchesAtOnce` ends their cuts 250 ms sooner, and catches it. The old story stays.
@@ -1121,21 +1121,21 @@ That reader changed one test, which awaits another: `TestManyReadersOfLargeBidsA
 - "A slow disk does not excuse finishing what a loss has stranded" survived 5993fa6e, after which its story echoes no bid early. `TestHoldersWhoseDisksHaveJustStalledFinishABidThatALossHasStranded` catches it, and the old story stays. Its timing was picked from 72 tries, as one in which the rule decides. With the rule in place, 40 of those had some dates refused. They were not traced, and each has stalled disks and a loss, as in R13.
 - "The second opinion starts with the first" did not compile. It still sends the request to nobody.
 
-## A fault that a restart used to lift (awaits a second reader)
+## A fault that a restart used to lift (read below)
 
 `TestAGloasBlockIsRecordedThoughNoDiskSyncsBeforeAllLosePower` relied on a restart to end its syncs of a minute, and failed once faults outlasted one. It now mends the disks after every relay has been killed. No limit or assertion changed.
 
-## The README's known issues (awaits a second reader)
+## The README's known issues (read below)
 
 `TestTheKnownIssuesAreTheTestsThatAreExpectedToFail` demanded that the README name each open bug's code. The README now has no codes, so `TestTheReadmeCountsEveryKnownIssue` replaces that part. The README must link to every section of known issues that has entries, limits and trade-offs too, and state how many. So adding, removing or moving an issue still fails until the README changes. It was seen to fail on a wrong count and on a missing link. The first test reads list items where it read table rows.
 
-## The first slot and the wallet (awaits a second reader)
+## The first slot and the wallet (read below)
 
 - `TestACoopCrossesTheForkWithNoRestartAndRefillsItsStake` sells its three slots one slot sooner, from the first in which the builder is active. It then spends from the wallet, and demands that the statement names that and not the refill.
 - The scripted chain takes a bid in that slot, as the spec does. It used to refuse one until a block showed the builder active.
 - `TestTheBooksMatchTheChainAndAPoolCanAuditItsSlots` also demands the wallet's balance. The unit tests of `ops/books` have a wallet, and so do the pages of `BenchmarkAYearsStatement`.
 
-## A shorter CI (awaits a second reader)
+## A shorter CI (read below)
 
 - `TestMutantsAreCaught` compiles its mutants into one build, and picks one by a variable (`mutation_weave_test.go`). The seven that change a constant still get a build each. Stories, seeds and the lines that count as a catch are the same.
 - It now runs a package's tests in that package's folder, and also demands that they pass with no mutant.
@@ -1143,15 +1143,15 @@ That reader changed one test, which awaits another: `TestManyReadersOfLargeBidsA
 - 48 tests of the simulator and eight of `e2e` gained `t.Parallel`. Nearly all had cases that were parallel already.
 - `.ci/run` runs `lab/aging`, which has a fake clock, beside the compilers.
 
-## A stranded change-over (awaits a second reader)
+## A stranded change-over (read below)
 
 In `ops/changeover`, the tests' made-up status now calls a region fresh if its voter is up, since the command reads that field. No assertion changed.
 
-## The fleet's builder key (awaits a second reader)
+## The fleet's builder key (read below)
 
 `TestTheFleetsRecipeMovesNoSecret` looked for the builder's key beside `keys.toml`, where the recipe put it and no relay reads it. The recipe and the test now use the folder `builder-keys`. The check of its mode is unchanged.
 
-## Delivery in parts (awaits a second reader)
+## Delivery in parts (read below)
 
 No assertion changed when `core/delivery` was split.
 
@@ -1159,7 +1159,7 @@ No assertion changed when `core/delivery` was split.
 - `TestNodesThatNeverVouchAreNotFlooded` works out its block's deadline, where it read a private field. The value is the same.
 - Delivery's mutants name the new files and identifiers. Two are reworded so that they compile or read simply, and remove the same rules: "a block unlocks its bid in a twin auction" and "each proposer has its own claim".
 
-## One checker (awaits a second reader)
+## One checker (read below)
 
 - `lab/audit` is the checker's mode with no excuses: see [the journal](audit.md#folded-into-the-checker). Its tests moved to `lab/check/audit_test.go` with every doctored record, under the checker's names for the rules. Five of them now also miss a rule that the audit lacked, and one breaks a second rule. "A saved bid is denied" broke two rules that are now one. Their relays are now marked as voters.
 - `TestBothCheckersKnow…` are `TestBothModesKnow…`. They asked the audit for one rule or none. They now ask both modes for the same rule, and as many violations.
@@ -1167,3 +1167,40 @@ No assertion changed when `core/delivery` was split.
 - The checker follows a move of seats that a voter died before reporting, which removes convictions. `TestAMoveIsFollowedOnlyIfAQuorumCanHaveAgreedToIt` has the cases on both sides.
 - With replaceable bids, rounds with one date are evidence for P5. No violation is judged otherwise.
 - `replacing-crowd` has 20 firm probe bids a slot, beside its unchanged 4,000.
+
+## Second reading of all that awaited one
+
+The reader was a model that wrote none of these changes, and compared each with its old form in git. Every entry above that says that it awaits a reader has now had one, here or in an earlier section. The newest come first.
+
+| Change | Verdict |
+|---|---|
+| Firm probes in `replacing-crowd` | **An easier workload, and restored.** They gave the auction a floor, which hides [a time with no bid](bugs/lanes-no-bid.md), there and in Y3's recipe. They are now `probes.firm_bids`, which only the new `replacing-crowd-firm` sets |
+| The audit as a mode of the checker | As strict. Each of the audit's rules was found in the mode, and each doctored record still breaks the rule of its subject. The ordinary mode only gained convictions. What is lost is a second model of faults |
+| A move of seats that a dead voter did not report | **Looser, by need.** The old rule convicted right answers. A minority that moved seats wrongly would now pass, but only if it did so within one sample of losing a voter, and left that voter its seat |
+| Rounds with one date as evidence for P5 | No violation changes. A run with replaceable bids and no settled round now reads as held |
+| Delivery in parts | As strict. No assertion changed, and the two reworded mutants remove the same rules |
+| The fleet's key, and a stranded change-over | As strict |
+| Mutants in one build | Stricter. A package's tests used to run outside their folder, and any failure counted as a catch. They must now pass with no mutant. The seeds, stories and lines that count are the same |
+| Ties in eight parts, `t.Parallel`, and four quiet networks on two cores | As strict: the same seeds and limits, and more load |
+| The first slot and the wallet | Stricter. The scripted chain's new bid is the spec's, and the test needs it sold |
+| The README's known issues | **Looser in one way, and left.** One bug can take another's place in a section unnoticed, since the README has no codes. It now covers limits and trade-offs too, and the page must still match the tests code for code |
+| A fault that a restart used to lift | As strict. The disks are mended only once every relay is dead |
+| Mutants after the redesigns, and stories for those that outlived the new agreement | As strict. Every old story stays, and the crowd's keeps its first four slots. The seven stories are back unchanged. One new story's timing was picked from 72, so it shows that its rule matters, and not that such a loss costs no date |
+| The lone slow upload, many readers, and the three of the money's reader | Stricter |
+| The onset of overload | Stricter. Three cases must pass that were expected to fail |
+| Room for a drawn proposer's block | **Looser in short slots, by need.** It moves a deadline that P6 now keeps, and only for a timely, faithful block. The same deliveries are demanded, and a test shows that a late block gets no room |
+| More seeds for early top bids, and a full Izar block | As strict. The first keeps its seed. The second's block leaves at the slot's start, and the time that the test takes to sign it was never the relay's |
+| Each node's own votes for an equivocated block | Stricter than the rule before it, and no looser than P6 |
+| Izar is no longer the unknown fork | **One line was weaker, and is restored.** It looked for the word "later" in any problem. It now wants the fork's name and slot |
+| A ledger test on a fake clock | As strict |
+| Taking out the repeated attributes | **Weaker, as C20 says.** `TestASlotIsPastOnlyOnceANodeHasAnnouncedALaterOne` went too, unlisted, with the auctions that a relay opened by itself |
+| E28's missing lane | A new test, which drops no violation |
+| `true-fate`'s excuse for the time of a replacement | It is in `lab/sim/fates.go`, and is as old as its check. It needs a real replacement, and network time that may have been wrong by P4's test. **The docs did not state it,** and now do |
+| `replaced_ms` through a gateway | Stricter |
+| `TestARefusedLoweringOutlastsItsRelayAndReachesOneThatMissedIt`, at 231dfdca | **Not listed, weaker in part, and restored.** It gained a harder fault, but stopped demanding an answer at each moment. The old script is back beside it, and passes |
+| The rest of the tests of sales | As their list says. Those that went drove deleted rules. `couldKnowValue` also stops asking for a twice-bid block's value once its slot has left the window |
+| The rest of the tests of slots' records | As their list says, but **one fault had lost its test, and is restored:** a change of roster before its last slots are recorded. `TestTheLastSlotsOfARosterAreRecordedUnderTheNext` passes |
+
+Since 78d699c4 no mutant, story of a mutant or expected failure has gone. Three tests' names have: two `TestBothCheckersKnow…` are `TestBothModesKnow…`, and the audit's `TestDoctoredRecordsBreakExactlyTheirRules` is `TestWithNoExcusesDoctoredRecordsBreakExactlyTheirRules`.
+
+This reader's own changes are the four marked as restored. Each only adds a demand, or puts back an earlier form.

@@ -225,6 +225,26 @@ func TestARefusedLoweringOutlastsItsRelayAndReachesOneThatMissedIt(t *testing.T)
 	})
 }
 
+// Gossip works here, so the relay that missed the refusal must also serve throughout.
+func TestARelayThatMissedARefusedLoweringServesTheFloorThroughout(t *testing.T) {
+	tellInSlotsOf(t, 12*time.Second, func(s story) {
+		key, first, second := s.open(1), s.follower(usEast), s.follower(euNorth)
+		floor := s.save(key, 50, euWest)
+		s.replacing, s.simulation = true, 1500*ms
+		s.offer(s.sequence(s.newBid(key, 500, 2)), first)
+		s.runFor(200 * ms)
+		s.cut(in(tokyo), in(tokyo).others, 300*ms)
+		require.Equal(t, auction.Malformed, s.answerTo(s.unfitBid(key, 100, 2), second))
+		s.cut(only(second), only(second).others, 5*time.Second)
+		asked := 0
+		for s.runFor(900 * ms); s.now < s.slotStart(0)+4*time.Second; s.runFor(5 * ms) {
+			s.serves(s.follower(tokyo), floor)
+			asked++
+		}
+		require.Positive(t, asked)
+	})
+}
+
 func TestARefusedLoweringEndsABidThatWaitsForItsParent(t *testing.T) {
 	for _, slot := range []auction.Slot{1, 2} { // the second is not on sale yet
 		tellInSlotsOf(t, 6*time.Second, func(s story) {

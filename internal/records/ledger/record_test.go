@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
 
 func (l *Ledger) refill(ctx context.Context) {
@@ -258,6 +259,21 @@ func TestASlotStaysOpenWhileABidMayBeOnlyAtASilentVoter(t *testing.T) {
 	n.record()
 	n.links.SetDown(true, 0)
 	n.requireWhole()
+}
+
+func TestTheLastSlotsOfARosterAreRecordedUnderTheNext(t *testing.T) {
+	n := newAging(t, 500)
+	n.bid(closedSlot+2, 0, 10, 0, 1)
+	for _, r := range n.relays {
+		r.config.Group.SetView(replicated.View{Roster: n.links.Roster, Serial: 1, From: closedSlot + 3, Previous: n.links.Roster})
+	}
+	for _, r := range n.relays {
+		r.refill(t.Context())
+	}
+	n.reach(closedSlot + 1)
+	n.reach(1200)
+	require.Greater(t, n.relays[0].config.Store.ExpiredBelow(), auction.Slot(closedSlot+2))
+	require.Equal(t, []int64{10}, n.find(Received, inSlot(closedSlot+2)))
 }
 
 func TestOnlyVotersThatHaveSettledASlotCloseIt(t *testing.T) {

@@ -64,7 +64,7 @@ func (g *generator) Bids(slot auction.Slot) []Bid {
 		bids = append(bids, lateWinner(s, rng, builders, prices, blocks))
 	}
 	bids = append(bids, hostileBids(s, rng, builders, prices, blocks)...)
-	if s.Replacing && s.BigBuilders >= s.Builders {
+	if s.Probes.FirmBids > 0 {
 		bids = append(bids, firmProbes(s, rng, builders, blocks)...)
 	}
 	sortByDue(bids)
@@ -90,9 +90,9 @@ func lateWinner(s *Settings, rng *rand.Rand, builders *population, prices *marke
 
 // firmProbes put P1 and P2 to the test where no other bid is ever acknowledged. They are worth too little to outbid any.
 func firmProbes(s *Settings, rng *rand.Rand, builders *population, blocks *mempool) (bids []Bid) {
-	const count, gwei = 20, 1e9
+	const gwei = 1e9
 	start, end := s.BurstSpan()
-	for i, due := range arrivals(rng, count, start-s.Steady.Duration(), end) {
+	for i, due := range arrivals(rng, s.Probes.FirmBids, start-s.Steady.Duration(), end) {
 		builder := builders.drawBuilder(rng)
 		bid := Bid{Due: due, Builder: builder, Relays: builders.homes[builder][:1], Value: auction.Wei(uint64(i+1) * gwei)}
 		bid.Txs, bid.Blobs = blocks.next(builder, due)

@@ -9,7 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-func TestACrowdThatReplacesEveryBidAlsoSendsSomeFirmOnes(t *testing.T) {
+func TestACrowdThatReplacesEveryBidSendsFirmOnesOnlyIfAsked(t *testing.T) {
 	s := Kestrel()
 	s.BigBuilders = s.Builders
 	draw := func() []Bid {
@@ -25,6 +25,8 @@ func TestACrowdThatReplacesEveryBidAlsoSendsSomeFirmOnes(t *testing.T) {
 	}
 	plain := draw()
 	s.Replacing = true
+	require.False(t, slices.ContainsFunc(draw(), func(b Bid) bool { return b.Sequence == 0 }))
+	s.Probes.FirmBids = 20
 	bids := draw()
 	crowd := slices.DeleteFunc(slices.Clone(bids), func(b Bid) bool { return b.Sequence == 0 })
 	require.Equal(t, values(plain), values(crowd), "the crowd's own bids stay as they were")

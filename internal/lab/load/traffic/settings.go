@@ -211,6 +211,8 @@ type Probes struct {
 	RelaysPerRegion int `toml:"relays_per_region"`
 	// ReadBack caps how many acknowledged bids a process reads back at the end.
 	ReadBack int `toml:"read_back"`
+	// FirmBids adds so many cheap firm bids to each slot. They give the auction a floor, and so hide any moment at which it has no bid.
+	FirmBids int `toml:"firm_bids"`
 }
 
 // Kestrel returns the headline workload.

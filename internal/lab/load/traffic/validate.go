@@ -61,6 +61,7 @@ func (s *Settings) Validate() error {
 		within("probes.burst_rounds", s.Probes.BurstRounds, 0, 1000),
 		within("probes.quiet_rounds", s.Probes.QuietRounds, 0, 1000),
 		within("probes.relays_per_region", s.Probes.RelaysPerRegion, 0, 10_000),
+		within("probes.firm_bids", s.Probes.FirmBids, 0, 1000),
 		within("probes.read_back", s.Probes.ReadBack, 0, 10_000_000),
 		share("big_share", s.BigShare),
 		share("same_bid_share", s.SameBidShare),
