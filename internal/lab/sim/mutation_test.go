@@ -27,6 +27,7 @@ var needsRace = map[string]bool{"a date outranks a deadline only if freshness al
 
 const (
 	simulateCommand, simulatorTests = "./cmd/simulate", "."
+	agingTests, admissionTests      = "../aging", "../../core/admission"
 
 	// Most mutants fail one of the first few seeds, and more workers would only run seeds beyond it.
 	seedsInTurn, seedsInAll = 30, 50000
@@ -38,8 +39,8 @@ func TestMutantsAreCaught(t *testing.T) {
 	ctx := untilTimeout(t)
 	files, numbers := weave(t)
 	shared := newPrograms(ctx, t, files)
-	// Otherwise a fault of the shared build would pass for a catch.
-	for _, pkg := range slices.Concat([]string{simulateCommand}, recordTests, pacingTests) {
+	// Otherwise a fault of the shared build would pass for a catch. These three go by no real clock.
+	for _, pkg := range []string{simulateCommand, agingTests, admissionTests} {
 		t.Run("with no mutant, "+filepath.Base(pkg)+" passes", func(t *testing.T) {
 			t.Parallel()
 			h := hunt{t: t, ctx: ctx, programs: shared}
@@ -97,7 +98,7 @@ func newPrograms(ctx context.Context, t *testing.T, files map[string]string) pro
 }
 
 // The simulator does not catch recordMutants and pacingMutants. A test of these packages must.
-var recordTests, pacingTests = []string{"../../records/ledger", "../aging"}, []string{"../../core/admission"}
+var recordTests, pacingTests = []string{"../../records/ledger", agingTests}, []string{admissionTests}
 
 // hunt is the search for one mutant's violation.
 type hunt struct {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
@@ -137,7 +138,10 @@ func TestARelayThatMissedAChangeAnswersNoQuery(t *testing.T) {
 	}
 }
 
-func TestASlotWithVeryManyBidsCanBeListed(t *testing.T) {
+// On a busy machine, so many rows would outlast a real timeout.
+func TestASlotWithVeryManyBidsCanBeListed(t *testing.T) { bubble.Test(t, listVeryManyBids) }
+
+func listVeryManyBids(t *testing.T) {
 	n := newNetwork(t)
 	rows := make([]Row, maxScan+4)
 	for i := range rows {
