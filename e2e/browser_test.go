@@ -188,3 +188,23 @@ func TestThePageShowsWhatWasSoldAndWarnsOfACutTowardsItsRelay(t *testing.T) {
 		"#past figure:has-text('slot 2'):has-text('5.000 ETH')", "#past figure:has-text('slot 3'):has-text('best 7.000 ETH')",
 		"#links .bad", "steady=#state.warn").Run())
 }
+
+// Loss at this end makes a far region fall out of step now and then, though nothing is wrong there.
+func TestOnlyARegionThatIsOutOfReachIsRed(t *testing.T) {
+	chromium := findChromium(t)
+	sideBySide(t)
+	mux := http.NewServeMux()
+	mux.Handle("/", live.Files())
+	mux.HandleFunc("/live", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"now":1000,"genesis":0,"slot_ms":12000,"closed":0,"climbs":[]}`)
+	})
+	mux.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"name":"ada","region":"here","problems":[],"staleness_ms":90,"beacon_nodes":[],"validators":1,"disk":{},"regions":[
+			{"name":"here","fresh":true,"staleness_ms":0,"round_trip_ms":0,"voters":1,"voters_up":1},
+			{"name":"late","staleness_ms":500,"round_trip_ms":150,"voters":1,"voters_up":1,"loss":{"share":0.4}},
+			{"name":"gone","staleness_ms":5000,"round_trip_ms":80,"voters":1,"voters_up":0}]}`)
+	})
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	require.NoError(t, visit(t, chromium, server.URL, "#map g.good:has-text('here')", "#map g.bad:has-text('gone')", "#map g.warn:has-text('late')").Run())
+}

@@ -261,7 +261,11 @@ func (f facts) noSpareRegion(found report) {
 func (f facts) voterDown(found report) {
 	for _, r := range f.Regions {
 		if !r.unreachable() && r.VotersUp < r.Voters {
-			found(r.Name, nil, "only %d of the %d voters in %s answer: no answer comes from %s, which is down or cut off from a neighbour", r.VotersUp, r.Voters, r.Name, Some(r.Down))
+			are := "is"
+			if len(r.Down) > 1 {
+				are = "are"
+			}
+			found(r.Name, nil, "%s has %d of %s up: no answer comes from %s, which %s down or cut off from a neighbour", r.Name, r.VotersUp, count(r.Voters, "voter"), Some(r.Down), are)
 		}
 	}
 	if f.Roster.Seats != "" { // so that a dead machine is not forgotten

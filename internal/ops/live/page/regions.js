@@ -26,8 +26,9 @@ ruler.font = `600 13px ${getComputedStyle(document.body).fontFamily}`;
 
 /** @type {(status: Status, width: number, r: number) => Spot[]} */
 function onRing({ regions, region: here }, width, r) {
+  // A region that is only out of step may be well, as when this relay loses packets.
   const tones = holdTones(regions
-    .map((region) => `${!region.fresh ? "bad" : region.voters_up < region.voters ? "warn" : "good"} ${region.name}`)
+    .map((region) => `${isLost(region) ? "bad" : !region.fresh || region.voters_up < region.voters ? "warn" : "good"} ${region.name}`)
     .map((tone) => [tone, tone]));
   return regions.map((region, i) => {
     const angle = 2 * Math.PI * i / regions.length;
