@@ -60,8 +60,10 @@ type Config struct {
 	// Foreign reports whether another roster may serve a slot, and Claimed whether an auction's proposer has signed a block.
 	Foreign func(auction.Slot) bool
 	Claimed func(auction.Key) bool
-	// PledgeFailed answers for a pledged bid that has not passed.
-	PledgeFailed func(host.RequestID, *auction.Bid, *auction.Refusal)
+	// MayBePledged reports whether some relay may let a bid stand on collateral, even if this one would not.
+	MayBePledged func(*auction.Bid) bool
+	// PledgeFailed answers for such a bid that has not passed. The flag says that this relay knows it to be secured.
+	PledgeFailed func(request host.RequestID, bid *auction.Bid, refusal *auction.Refusal, secured bool)
 	// WhyNotTake, if set, says why a bid could not be sold.
 	WhyNotTake func(auction.Bid) *auction.Refusal
 	// CloseAt, if set, says how long after a slot starts its auctions take bids, or gives nil for no limit. It must not block.

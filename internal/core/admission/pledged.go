@@ -24,7 +24,8 @@ func (a *Admission) pledge(w *waiting, upload replication.Upload) {
 	a.config.Replicator.Pledge(upload, w.holders)
 }
 
-// pledgeOf returns the pledge that a verdict is on, if any. A bid that fails here may have been pledged at another relay.
+// pledgeOf returns the pledge that a verdict is on, if any. A bid that fails here may have been pledged at another
+// relay, which has heard sooner that a hold has ended, or was not asked to wait for the simulator.
 func (a *Admission) pledgeOf(w *waiting, upload replication.Upload, refusal *auction.Refusal) *auction.Bid {
 	if w.staged != nil && w.staged.Pledged {
 		return w.staged
@@ -32,10 +33,14 @@ func (a *Admission) pledgeOf(w *waiting, upload replication.Upload, refusal *auc
 	if refusal == nil || refusal.Code != auction.SimulationFailed || upload.Bid == nil {
 		return nil
 	}
-	if pledged := upload.Bid.Sequenced(w.Sequence).AsPledged(true); upload.Secured || a.config.Window.Record(pledged.StepID()) != nil {
+	if pledged := upload.Bid.Sequenced(w.Sequence).AsPledged(true); a.isSecured(pledged, upload) || w.Listed && a.config.MayBePledged(upload.Bid) {
 		return pledged
 	}
 	return nil
+}
+
+func (a *Admission) isSecured(pledged *auction.Bid, upload replication.Upload) bool {
+	return upload.Secured || a.config.Window.Record(pledged.StepID()) != nil
 }
 
 // redeem takes the verdict on a pledged bid. One that has passed is replicated even if it can no longer win, since it may have been sold.
@@ -50,7 +55,7 @@ func (a *Admission) redeem(w *waiting, pledged *auction.Bid, upload replication.
 		if w.launched {
 			a.tellScheduler(&message.Sent{Key: offered, Rank: w.Rank, Done: true, Returned: true})
 		}
-		a.config.PledgeFailed(w.Request, pledged, refusal)
+		a.config.PledgeFailed(w.Request, pledged, refusal, pledged == w.staged || a.isSecured(pledged, upload))
 	case w.Key.Slot < a.config.Window.Oldest():
 		a.refuse(a.config.Window.WhyOver(w.Key.Slot), w)
 	default:

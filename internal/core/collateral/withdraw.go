@@ -22,12 +22,15 @@ type Forfeit struct {
 }
 
 // Failed answers for a pledged bid that has not passed. Its builder hears that it is invalid only once a quorum has withdrawn it.
-func (k *Keeper) Failed(request host.RequestID, bid *auction.Bid, refusal *auction.Refusal) {
+// One that is not known to be secured is withdrawn all the same, but puts no collateral on hold.
+func (k *Keeper) Failed(request host.RequestID, bid *auction.Bid, refusal *auction.Refusal, secured bool) {
 	switch refusal.Code {
 	case auction.Outbid, auction.Overloaded: // it was never run
 		k.Refuse(request, refusal)
 	case auction.SimulationFailed:
-		k.Emit(Forfeit{Bid: bid, Verdict: refusal.Detail, Cause: refusal.Cause})
+		if secured {
+			k.Emit(Forfeit{Bid: bid, Verdict: refusal.Detail, Cause: refusal.Cause})
+		}
 		k.node.Withdraw(bid, func(won bool) {
 			if !won {
 				refusal = unconfirmed

@@ -49,6 +49,12 @@ func (n *Node) covers(rank *auction.Rank) bool {
 	return n.config.Covers != nil && n.config.Covers(rank)
 }
 
+// mayBePledged goes by all the collateral that a builder has had, since relays hear of holds at different times. Stake is never pledged.
+func (n *Node) mayBePledged(bid *auction.Bid) bool {
+	lodged := forCollateral{n}.Lodged(&bid.Rank)
+	return (lodged == trust.Within || lodged == trust.Unknown) && (n.config.TakesStake == nil || !n.config.TakesStake(bid))
+}
+
 func (n *Node) staged(e Staged) {
 	if e.Pledge && n.collateral.Takes(e.Upload.Bid) {
 		e.Upload.Bid = n.delivery.Mark(e.Upload.Bid).AsPledged(true)

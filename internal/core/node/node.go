@@ -145,7 +145,8 @@ func New(config Config, now Time) *Node {
 	}
 	n.admission = admission.New(h, admission.Config{
 		Window: n.window, Gossip: n.gossip, Replicator: n.replication, Lanes: n.lanes, Foreign: n.foreign, Claimed: n.delivery.Claimed, CloseAt: config.CloseAt,
-		PledgeFailed: n.collateral.Failed, WhyNotTake: func(bid auction.Bid) *auction.Refusal { return n.grounds(&bid).WhyNotTake(&bid) },
+		MayBePledged: n.mayBePledged, PledgeFailed: n.collateral.Failed,
+		WhyNotTake: func(bid auction.Bid) *auction.Refusal { return n.grounds(&bid).WhyNotTake(&bid) },
 	})
 	return n
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/trust"
 )
 
 // secured is one of the builders whose blocks may be invalid.
@@ -72,6 +73,42 @@ func TestAPledgedBidThatFailsOutbidsNothingAndIsWithdrawn(t *testing.T) {
 		require.Same(t, reverts, b.refusal)
 		s.settleOn(key, floor)
 		require.False(t, b.entry.covers(&b.Rank))
+	})
+}
+
+func TestAFailedBidIsWithdrawnThoughOnlyAnotherRelayPledgedIt(t *testing.T) {
+	for name, replaceable := range map[string]bool{"firm": false, "replaceable": true} {
+		t.Run(name, func(t *testing.T) {
+			tellOfCollateral(t, func(s story) {
+				key, behind := s.open(1), s.follower(tokyo)
+				floor, b := s.save(key, 50, euWest), s.newBid(key, 100, secured)
+				if replaceable {
+					s.sequence(b)
+				}
+				// One relay has yet to hear that a hold has ended, and its simulator is the quicker.
+				behind.book.Merge(trust.ForfeitFor(b.Pledge(), "", "an earlier failure", reverts.Cause))
+				b.flaw, s.simulation = reverts, 1800*ms
+				s.offer(b, s.follower(usEast))
+				s.runWhile(func() bool { return b.pledge == nil })
+				s.simulation = 10 * ms
+				s.offer(b, behind)
+				s.runWhile(func() bool { return b.refusal == nil })
+				require.Same(t, reverts, b.refusal)
+				s.settleOn(key, floor)
+			})
+		})
+	}
+}
+
+func TestAFailureOfABidThatWasNotSecuredPutsNoCollateralOnHold(t *testing.T) {
+	tellOfCollateral(t, func(s story) {
+		b := s.newBid(s.open(1), 100, secured)
+		s.lodge(secured, 99)
+		b.flaw = reverts
+		s.offer(b, s.follower(tokyo))
+		s.runWhile(func() bool { return b.refusal == nil })
+		require.Same(t, reverts, b.refusal)
+		require.False(t, b.entry.book.Standing(b.Rank.Builder).Encumbered)
 	})
 }
 

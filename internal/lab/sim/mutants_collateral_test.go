@@ -27,6 +27,7 @@ var collateralMutants = []mutant{
 	{"a rival with the same payload ends no lien", Secured, "collateral/settle.go", " && sale.BlockHash != l.Rank.BlockHash", ""},
 	{"a sold block with no verdict is run again", Blameless, "collateral/collateral.go", "k.inquire()", ""},
 	{"a failure is reported once a quorum has withdrawn it", Withdrawn, "collateral/withdraw.go", "k.node.Withdraw(bid, func(won bool) {", "k.Refuse(request, refusal)\n_ = (func(won bool) {"},
+	{"a failure withdraws another relay's pledge", Withdrawn, "admission/pledged.go", " || w.Listed && a.config.MayBePledged(upload.Bid)", ""},
 	{"a pledge with no verdict is withdrawn", Withdrawn, "collateral/collateral.go", "k.withdrawOverdue()", ""},
 	{"a pledge's cut spares the bid that has passed", Stands, "lanes/cuts.go", "cut.Sequence, cut.Pledged = bid.Sequence, true", ""},
 }

@@ -81,6 +81,7 @@ var stories = map[string]string{
 	"a row from staged copies names no payload":            "TestASpoiltTwinThatNobodyWithdrewIsNotRecorded",
 	"a row from staged copies guesses no builder":          "TestASpoiltTwinThatNobodyWithdrewIsNotRecorded",
 	"a Gloas block names its unmarked copy":                "TestAGloasBidThatOnlyADeadRelayKnewToBeValidIsDeliveredAndRecorded",
+	"a failure withdraws another relay's pledge":           "TestAFailedBidIsWithdrawnThoughOnlyAnotherRelayPledgedIt",
 	"a pledged bid outbids nothing":                        "TestAPledgedBidThatFailsOutbidsNothingAndIsWithdrawn",
 	"a claim waits for the list of builders":               "TestABlockKnownOnlyByItsStagedCopyTakesALienAfterEveryRelayRestarts",
 	"only collateral lets a bid be served unproved":        "TestCollateralIsSpentOnceAcrossSlotsAndPartitions",

@@ -1,0 +1,3 @@
+# The last check of the bid path
+
+It has found [one wrong answer](bugs/failed-twin.md), which is fixed.
