@@ -28,6 +28,7 @@ Takings were the values that blocks were sold for, so a block that paid less, or
 
 A refill is sent in one payload and counts from the next block, so the page keeps that block's deposit beside the balances. Its gas is not read, and up to the refill's own limit is allowed.
 A deposit that waits in the contract's queue is named as a difference, which errs on the loud side.
+Ten days of sales took 0.85 to 1.12 s on two busy cores, against 0.77 to 0.99 s for pages with no balances (three alternating runs, three formats). A year took 21 to 22 s on four cores without them, and was not timed again.
 A page is written once. So a voter that cannot read the wallet passes, and writes the page unchecked only if it is still missing at its next turn.
 
 ## The audit
