@@ -158,4 +158,6 @@ The recording now takes over what the delivery's search was told (`TestWhatVoter
 **A corrupt bid of an earlier slot (fixed).** In seed 1543, and seed 35 at dcd3dfd7, voters dropped a bid of the slot before while an auction was open, and then vouched for neither slot.
 The store knows which slots a find has hit, so `Damaged` now says so. Damage to the index, or to a folder that was in doubt, still counts for every slot.
 
-`demandValues` was not changed, and by reading it can still ask too much. It dates a wipe when it happens, and a relay knows only that it came before its next start. If that start is after the opening, and a second disk goes before the block is signed, the runs above are again the same. No seed has shown that.
+`demandValues` was not changed, and by reading it can still ask too much. It dates a wipe when it happens, and a relay knows only that it came before its next start. If that start is after the opening, and a second disk goes before the block is signed, the runs above are again the same.
+
+Seed 250081004000, at 78d699c4, showed that. One voter of three had its disk put back two slots earlier and started 0.2 s after the opening, and a second had its own put back as the block was signed. The row had no value. The check was left as it is.

@@ -79,6 +79,10 @@ var deliveryMutants = []mutant{
 		"RejectAfter = time.Second", "RejectAfter = 0",
 	},
 	{
+		"support lifts the deadline of a paused block", Delivered, "delivery/release/publish.go",
+		"max(own.job.By, d.releaseBy(&b.SignedBlock))", "own.job.By",
+	},
+	{
 		"a request has a last look at the beacon nodes", Delivered, "delivery/release/submit.go",
 		"lastLook = arriveBy - 100*time.Millisecond", "lastLook = 2 * arriveBy",
 	},

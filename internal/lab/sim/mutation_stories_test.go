@@ -159,6 +159,7 @@ var stories = map[string]string{
 	"a payment may wait in the queue":                          "TestStakeThatWaitsBehindOtherPaymentsIsNotBidAgain",
 	"a wiped folder has no heir":                               "TestAFolderThatIsYoungerThanAChangeMakesNoWitnessUnderIt",
 	"one import acquits a builder":                             "TestOneNodesImportOutweighsAQuorumOfBrokenOnes",
+	"support lifts the deadline of a paused block":             "TestALateBlockWhosePublisherDiesIsDeliveredOnceOtherNodesHaveImportedIt",
 	"a rejection waits for news of a publication":              "TestABlockThatIsOnItsWayIsNotCalledRejected",
 	"a Gloas bid needs a quorum that can publish":              "TestNoGloasBidIsSignedWithoutAQuorumOfBeaconNodes",
 	"a block is late when its own slot's attestations are due": "TestAGloasBlockThatCannotReachTheAttestersGetsNoEnvelopeBeforeTheyVote",

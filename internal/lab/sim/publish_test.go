@@ -117,6 +117,19 @@ func TestABlockWhosePublisherDiesIsDeliveredOnceOtherNodesHaveImportedIt(t *test
 	}
 }
 
+// The last look falls after the payload's deadline, which the block's import has lifted by then.
+func TestALateBlockWhosePublisherDiesIsDeliveredOnceOtherNodesHaveImportedIt(t *testing.T) {
+	sh := storyShape()
+	sh.slotDuration, sh.linkPercent = 12*time.Second, 10 // a quorum then refuses it twice, which ends the rounds
+	tellOn(t, sh, func(s story) {
+		signed := s.blockToSend()
+		signed.importTime = 700 * ms
+		s.runUntil(s.lateAt(signed.Slot) - 300*ms)
+		s.publishAndDie(signed)
+		s.awaitDelivery(s.deliver(signed, s.follower(tokyo), true))
+	})
+}
+
 // Peers that had rejected a block were once never asked again.
 func TestPeersThatWereImportingABlockAreAskedAgain(t *testing.T) {
 	tellInSlotsOf(t, 12*time.Second, func(s story) {

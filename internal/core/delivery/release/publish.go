@@ -70,6 +70,9 @@ func (d *Releaser) publish(b *block) *auction.Refusal {
 		// Even a published block goes to this relay's nodes, from which it spreads the faster.
 		d.startRound(b, p)
 	}
+	if own := d.submissionOf(b.Root, false); own != nil { // it may have waited out a pause since before the block had support
+		own.job.By, own.job.Supported = max(own.job.By, d.releaseBy(&b.SignedBlock)), own.job.Supported || d.isSupported(&b.SignedBlock)
+	}
 	switch {
 	case claim.IsPublished(b.Root):
 		p.done, p.doneAt = true, claim.PublishedAt
@@ -122,9 +125,6 @@ func (d *Releaser) startRound(b *block, p *publication) {
 		d.Submit(host.Direct(d.Self.ID), job)
 	}
 	own := d.submissionOf(b.Root, p.alone)
-	if own != nil { // it may have waited out a pause since before the block had its votes
-		own.job.By, own.job.Supported = max(own.job.By, job.By), own.job.Supported || job.Supported
-	}
 	// A block that stayed in one node with no peers could hold the claim unseen, while its rival took the votes and the stake.
 	needsPeers := p.alone || p.rounds > 1 || !d.Node.FeedConnected() || own != nil && own.rejected
 	if needsPeers && !d.claims.ClaimOf(b.Turn()).Published {
