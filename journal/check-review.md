@@ -1204,3 +1204,7 @@ The reader was a model that wrote none of these changes, and compared each with 
 Since 78d699c4 no mutant, story of a mutant or expected failure has gone. Three tests' names have: two `TestBothCheckersKnow…` are `TestBothModesKnow…`, and the audit's `TestDoctoredRecordsBreakExactlyTheirRules` is `TestWithNoExcusesDoctoredRecordsBreakExactlyTheirRules`.
 
 This reader's own changes are the four marked as restored. Each only adds a demand, or puts back an earlier form.
+
+## When a relay changes release (awaits a second reader)
+
+The devnet's `change_over` now records each relay's change of side while that relay is stopped. It used to record the whole group's once the slowest was back, and so called a serving relay cut off. Its checks are unchanged.

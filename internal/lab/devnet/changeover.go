@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
@@ -21,6 +22,7 @@ func (d *Devnet) changeOver(ctx context.Context, relays group) (_ Heal, err erro
 			return nil, err
 		}
 	}
+	var recording sync.Mutex
 	err = relays.together(func(r *Relay) error {
 		if err := r.offer(0); err != nil {
 			return err
@@ -32,12 +34,19 @@ func (d *Devnet) changeOver(ctx context.Context, relays group) (_ Heal, err erro
 		if err != nil {
 			return err
 		}
+		// Each changes sides while it is stopped, since one may be serving again before another has drained.
+		recording.Lock()
+		err = d.recordParting(group{r})
+		recording.Unlock()
+		if err != nil {
+			return err
+		}
 		return start()
 	})
 	if err != nil {
 		return nil, err
 	}
-	return healAll(), d.recordParting(relays)
+	return healAll(), nil
 }
 
 // recordParting tells the checker that the two releases cannot talk. No packet is dropped.
