@@ -15,6 +15,8 @@ import (
 const (
 	// retrySlack is how much longer than the links explain an attempt may take.
 	retrySlack = 60 * time.Millisecond
+	// longestLull is how long queues may yield no receipt. It leaves a bid time for another try.
+	longestLull = usualLimit / 2
 	// spreadAfter is how long a saved bid must stay on top to be worth copying to the remaining regions.
 	spreadAfter = 200 * time.Millisecond
 	// With the cores full, an attempt may take slowByte for each new byte, up to slowBid.
@@ -201,14 +203,15 @@ func (r *Replicator) supervise(x *replication) (finished bool) {
 	if !durable && !beaten && x.retries == 0 {
 		r.replaceFailed(x)
 	}
+	queuedUntil := r.queuedUntil(x)
 	switch {
 	case x.saved && beaten:
 		return true
 	case !r.Due(x.nextAt) && (durable || !r.reliesOnTheDead(x)):
 		return false
-	case !beaten && r.Now < x.attemptedAt+r.Peers.Backlog() && (x.saved || !durable):
+	case !beaten && r.Now < queuedUntil && (x.saved || !durable):
 		// Its copies may only be waiting for cores, even if their holders seem dead. More would join the same queues.
-		x.nextAt, x.relying = r.After(x.attemptedAt+r.Peers.Backlog()-r.Now), nil
+		x.nextAt, x.relying = r.After(queuedUntil-r.Now), nil
 		return false
 	case x.saved:
 		r.copyToTheRest(x, 0)
@@ -244,6 +247,12 @@ func (r *Replicator) supervise(x *replication) (finished bool) {
 	x.retries++
 	r.attempted(x, asked)
 	return false
+}
+
+// queuedUntil returns until when the backlog may explain a bid's delay. Lost copies look like a backlog too, and
+// one that grows while nothing is sent again. But a queue moves, so one that yields no receipt is not believed for long.
+func (r *Replicator) queuedUntil(x *replication) time.Duration {
+	return min(x.attemptedAt+r.Peers.Backlog(), max(x.attemptedAt, r.receiptAt)+longestLull)
 }
 
 // stillAtWork reports whether queues are enough to explain a large bid's delay.

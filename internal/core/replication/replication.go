@@ -105,6 +105,8 @@ type Replicator struct {
 	savedIn      auction.Key
 	// remiss are the regions that have left a copy unanswered, and given this relay no receipt since.
 	remiss roster.Regions
+	// receiptAt is when the last receipt came, for any bid.
+	receiptAt time.Duration
 	// pace is the scheduler's last word on it.
 	pace    message.Pace
 	timings []timing

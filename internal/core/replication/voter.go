@@ -94,7 +94,7 @@ func (r *Replicator) onValid(from host.Route, m *message.Valid) {
 func (r *Replicator) counts(w message.Write) bool { return !w.Staged || r.PayloadDue(w.Slot) > 0 }
 
 func (r *Replicator) onReceipt(m *message.Receipt) {
-	if m.Write.Slot < r.window.Oldest() {
+	if r.receiptAt = r.Now; m.Write.Slot < r.window.Oldest() {
 		return
 	}
 	f := r.factsOf(m.Write.Slot, m.Write.ID)

@@ -1,6 +1,7 @@
 package sim
 
 var replicationMutants = []mutant{
+	{"a backlog that yields no receipt is not believed", Progress, "replication/entry.go", "r.receiptAt)+longestLull", "r.receiptAt)+time.Hour"},
 	{"holders are the quickest voters", Progress, "peers/lag.go", "v.usualGrade(voters) < message.Strained", "false"},
 	{"a region whose disks fail is replaced", Progress, "replication/entry.go", "\t\tr.replaceFailed(x)\n", ""},
 	{"quick syncs end a disk's strain", Progress, "peers/strain.go", "v.strain.diskUntil = 0", ""},
