@@ -40,11 +40,11 @@ The other three pass at 8d5de0be and in v0.6.1, which shows nothing if they play
 Of 1,000 fresh seeds from 1000099000000, none failed in either.
 
 Of 7,380 fresh seeds from 73,000,000 up in eight families, 2,160 ran at dcfe3d1f, 1,080 each at d1df903c and d15c259f, and 3,060 at 2b5217b5. All of those commits precede [the right of way](right-of-way.md). Two failed, and they are the first two rows here.
-None of the five is a loss or a wrong answer. None is mended or has a story, and no check was changed for them.
+None of the five is a loss or a wrong answer. Only the first is mended, and no check was changed for them.
 
 | Seed | Commit | What |
 |---|---|---|
-| 250073003067 | d15c259f | `progress`, and **a fault of the system**. Links lag by 1.5 s, and then voters die in each region that is left. Bids go to dead holders. Late receipts have put `Peers.Backlog` at 2 s, which defers each retry and hedge. The launch that is not retried is then overdue, which raises the backlog to its cap of 3 s. So three bids are refused with no second try, though a quorum is healthy |
+| 250073003067 | d15c259f | `progress`, and a fault of the system, [since mended](bugs/backlog-feeds-itself.md) |
 | 250073005140 | 2b5217b5 | `true-record`. Of three voters, one is dead and one has lost a copy of the slot, 310 ms before the winner was offered. The third writes a row with no value, as [T11](bugs/t11-recorded-value.md) says it will, after two rows with one. `couldKnowValue` allows only for damage since the offer, but the lost copy could have been of the same block |
 | 231 | A commit that did not land | `true-record`. Every voter loses a copy, all crash 340 ms later as the slot's auction opens, and 10 of 23 relays then die for good. No survivor vouches for the slot, so its row never gets a value. That looks like T11's voters that were being refilled, for which `demandValues` does not allow |
 | 1000008100326 | 2e1bacef | `available`. The chain has left a Gloas parent, and one relay's node announces the new one under a wrong root. That relay answers 503 for the old parent, as in [C13](bugs/c13-two-nodes-of-nine.md) |
@@ -53,3 +53,7 @@ None of the five is a loss or a wrong answer. None is mended or has a story, and
 ## Small faults that a tester found with the manual alone
 
 - A roster whose accented name was decomposed by hand has another fingerprint, since stored fingerprints must not change. `roster assemble` writes the composed form, and `roster validate` points out the other.
+
+Before and after [the changes to headers](headers-after-a-loss.md), flood seed 92000322 fails `fair`: an unlisted builder's bid is not saved in 1.2 s. It was not traced.
+Seed 93000035 fails `true-record` on both too: after most disks were wiped or lost power, survivors write a row with no value. It was not traced.
+With one build that did not land, fixed seed 163 failed `true-record` just as 250073005140 does. `couldKnowValue` excuses a disk only if it was damaged after the bid, where T11 says after the auction opened.

@@ -252,7 +252,8 @@ func (r *Replicator) supervise(x *replication) (finished bool) {
 // queuedUntil returns until when the backlog may explain a bid's delay. Lost copies look like a backlog too, and
 // one that grows while nothing is sent again. But a queue moves, so one that yields no receipt is not believed for long.
 func (r *Replicator) queuedUntil(x *replication) time.Duration {
-	return min(x.attemptedAt+r.Peers.Backlog(), max(x.attemptedAt, r.receiptAt)+longestLull)
+	believed := min(x.attemptedAt+r.Peers.Backlog(), max(x.attemptedAt, r.receiptAt)+longestLull)
+	return max(believed, x.attemptedAt+r.Peers.CoresBacklog()) // timers measure that one
 }
 
 // stillAtWork reports whether queues are enough to explain a large bid's delay.

@@ -77,6 +77,9 @@ func (r *Replicator) onValid(from host.Route, m *message.Valid) {
 	if from.Peer != r.Self.ID && !slices.Contains(m.SentTo, r.Self.ID) {
 		r.Emit(Placed{Bid: f.bid, At: m.SentTo})
 	}
+	if len(m.SentTo) > 0 {
+		r.stamps.Announced(m.Date)
+	}
 	r.noteInFlight(f)
 	r.owed = slices.DeleteFunc(r.owed, func(owed owedVote) bool { return owed.to == from && owed.facts == f })
 	if !m.Bid.Pledged {

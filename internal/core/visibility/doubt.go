@@ -81,7 +81,7 @@ func (t *Table) reach() time.Duration {
 	for region := range (p.live &^ t.Silent()).All {
 		late = max(late, t.host.Now-t.nextFrom(region))
 	}
-	return max(p.leadAt(p.lead, t.host.NetworkTime)-late, -overdue.Time())
+	return max(p.leadAt(p.lead, t.host.NetworkTime)-t.missedBy()-late, -overdue.Time())
 }
 
 func (t *Table) isQuiet(region roster.Region) bool {

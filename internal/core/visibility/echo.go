@@ -94,6 +94,8 @@ func (t *Table) stopIn(o outlook, limit message.Milli) (_ message.Milli, passing
 			passing = passing || !o.isSettled(e.bid, at)
 		case t.isBacked(e):
 			limit = min(limit, e.date.At+lapse) // its echo may fall there
+		case t.isDelayed(e):
+			passing = true // a wait would be in vain, and would delay every date
 		default:
 			limit, passing = min(limit, at), passing || at > e.date.At
 		}

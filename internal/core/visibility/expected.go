@@ -24,16 +24,14 @@ const (
 // expected is one date of a bid. It may have several, from several entry relays or tries, and the first that holds counts.
 type expected struct {
 	*known
-	date message.Date
-	// copiedAt is when its copies should be synced, but for the links.
-	copiedAt message.Milli
-	lapsed   bool
+	date   message.Date
+	lapsed bool
 }
 
 // Expect takes a valid bid's date. It drops one that only a wrong clock explains.
 func (t *Table) Expect(bid *auction.Bid, date message.Date) {
 	h := t.host
-	entry, member := h.Roster.Member(date.Entry)
+	_, member := h.Roster.Member(date.Entry)
 	if !member || date.To>>h.Roster.Regions() != 0 || bid.Key.Slot < t.window.Oldest() {
 		return
 	}
@@ -43,7 +41,6 @@ func (t *Table) Expect(bid *auction.Bid, date message.Date) {
 	}
 	repeated := func(other expected) bool { return other.known == e.known && other.date == date }
 	if date.At+lapse > t.now() && date.At <= t.now()+maxDate+lapse && !slices.ContainsFunc(t.expected, repeated) {
-		e.copiedAt = date.At - message.MilliOf(h.Peers.Floor(roster.Regions(0).With(entry.Region), date.To, h.Now))
 		t.expected = append(t.expected, e)
 	}
 }
@@ -86,6 +83,17 @@ func (t *Table) isBacked(e expected) bool {
 	}
 	entry := h.Roster.RegionOf(e.date.Entry)
 	return e.told && (e.held.Has(h.Self.Region) || e.held.Without(entry) != 0) && !t.unreliable.Has(entry) && t.makeMost(e.held|e.date.To&^t.Silent())
+}
+
+// isDelayed reports whether a bid was sent to enough regions, but now needs one that is silent or slow to store.
+func (t *Table) isDelayed(e expected) bool {
+	awaited := e.date.To &^ t.Silent()
+	for region := range t.planned().slow.All {
+		if t.host.Peers.StoresLate(region, t.host.Now) { // a disk counts as slow for long after a stall
+			awaited = awaited.Without(region)
+		}
+	}
+	return t.makeMost(e.date.To) && !t.makeMost(e.held|awaited)
 }
 
 func (t *Table) makeMost(regions roster.Regions) bool {
@@ -146,19 +154,9 @@ func (t *Table) Stranded(yield func(Stranded) bool) {
 		}
 		awaited, entry := e.date.To&^e.held&^t.Silent(), h.Roster.RegionOf(e.date.Entry)
 		lost := !t.makeMost(e.held | awaited)
-		for region := range awaited.All {
-			// Copies from a live region are nearly always only slow, and more would slow them further.
-			due := e.date.At + lateness
-			if t.Silent().Has(entry) {
-				// No copy left after the region's last message did.
-				left := t.after(t.heardAt[entry] - h.Peers.OneWay(entry, h.Self.Region) - h.Now)
-				due = min(e.copiedAt, left) + message.MilliOf(h.Peers.OneWay(entry, region)+h.Peers.OneWay(region, h.Self.Region)) + overdue
-			}
-			if t.now() > due {
-				if awaited = awaited.Without(region); t.Silent().Has(entry) {
-					awaited = 0 // the copies that had further to go were lost with this one
-				}
-			}
+		// Copies from a live region are nearly always only slow, and more would slow them further. A silent one's may have been lost with it.
+		if t.now() > e.date.At+lateness || t.Silent().Has(entry) {
+			awaited = 0
 		}
 		if !t.makeMost(e.held|awaited) && t.words.Echoed(e.bid) && !yield(Stranded{e.bid.StepID(), e.date, awaited, lost}) {
 			return

@@ -46,6 +46,7 @@ type Table struct {
 	// unreliable are the regions whose last bid was not stored in time.
 	unreliable roster.Regions
 	plan       plan
+	misses     [roster.MaxRegions]misses
 
 	words *agreement.Words
 	// spoken is the first moment that this voter has not given its word on.
