@@ -8,6 +8,6 @@ By then the payload's deadline had passed. The import lifts that deadline, but o
 **Wrong guess.** The seed has slots of 2.4 s, so it first looked like the known cost of short slots. It happens in slots of 12 s too, to a block that is signed in the last 900 ms before attestations are due.
 A first story on long links passed, since rounds were still going there.
 
-**Fix.** A paused submission takes its block's current deadline at every step, and no longer only as a round starts.
+**Fix.** A paused submission takes a supported block's deadline as its pause ends, and no longer as a round starts.
 
 **Test.** `TestALateBlockWhosePublisherDiesIsDeliveredOnceOtherNodesHaveImportedIt` failed first, and has a mutant.

@@ -79,8 +79,8 @@ var deliveryMutants = []mutant{
 		"RejectAfter = time.Second", "RejectAfter = 0",
 	},
 	{
-		"support lifts the deadline of a paused block", Delivered, "delivery/release/publish.go",
-		"max(own.job.By, d.releaseBy(&b.SignedBlock))", "own.job.By",
+		"support lifts the deadline of a paused block", Delivered, "delivery/release/submit.go",
+		"max(s.job.By, d.releaseBy(signed))", "s.job.By",
 	},
 	{
 		"a request has a last look at the beacon nodes", Delivered, "delivery/release/submit.go",

@@ -70,9 +70,6 @@ func (d *Releaser) publish(b *block) *auction.Refusal {
 		// Even a published block goes to this relay's nodes, from which it spreads the faster.
 		d.startRound(b, p)
 	}
-	if own := d.submissionOf(b.Root, false); own != nil { // it may have waited out a pause since before the block had support
-		own.job.By, own.job.Supported = max(own.job.By, d.releaseBy(&b.SignedBlock)), own.job.Supported || d.isSupported(&b.SignedBlock)
-	}
 	switch {
 	case claim.IsPublished(b.Root):
 		p.done, p.doneAt = true, claim.PublishedAt

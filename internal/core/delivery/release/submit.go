@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/env"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
@@ -78,6 +79,12 @@ func (d *Releaser) advanceSubmission(s *submission) (finished bool) {
 	at, isLastLook := d.pauseEnd(s)
 	if !d.Due(at) {
 		return false
+	}
+	if !s.job.Alone() { // the block may have gained support during the pause
+		signed := &env.SignedBlock{Key: s.job.Bid.Key, Proposer: s.job.Proposer, Root: s.job.Root}
+		if d.isSupported(signed) {
+			s.job.By, s.job.Supported = max(s.job.By, d.releaseBy(signed)), true
+		}
 	}
 	// Whoever asked may not have known of a rival.
 	barred := !s.job.Alone() && !s.job.Supported && d.awaitsVotes(s.job.turn(), s.job.Root)
