@@ -1180,7 +1180,7 @@ The reader was a model that wrote none of these changes, and compared each with 
 | Rounds with one date as evidence for P5 | No violation changes. A run with replaceable bids and no settled round now reads as held |
 | Delivery in parts | As strict. No assertion changed, and the two reworded mutants remove the same rules |
 | The fleet's key, and a stranded change-over | As strict |
-| Mutants in one build | Stricter. A package's tests used to run outside their folder, and any failure counted as a catch. They must now pass with no mutant. The seeds, stories and lines that count are the same |
+| Mutants in one build | Stricter. A package's tests used to run outside their folder, and any failure counted as a catch. They must now pass with no mutant, but for the ledger's, which go by a real clock. The seeds, stories and lines that count are the same |
 | Ties in eight parts, `t.Parallel`, and four quiet networks on two cores | As strict: the same seeds and limits, and more load |
 | The first slot and the wallet | Stricter. The scripted chain's new bid is the spec's, and the test needs it sold |
 | The README's known issues | **Looser in one way, and left.** One bug can take another's place in a section unnoticed, since the README has no codes. It now covers limits and trade-offs too, and the page must still match the tests code for code |
@@ -1205,6 +1205,25 @@ Since 78d699c4 no mutant, story of a mutant or expected failure has gone. Three 
 
 This reader's own changes are the four marked as restored. Each only adds a demand, or puts back an earlier form.
 
-## When a relay changes release (awaits a second reader)
+## When a relay changes release
 
 The devnet's `change_over` now records each relay's change of side while that relay is stopped. It used to record the whole group's once the slowest was back, and so called a serving relay cut off. Its checks are unchanged.
+
+**Second reading (a model): as strict.** Two partitions overlap only while that relay is stopped, so no running relay gains an excuse. `TestASlotWithVeryManyBidsCanBeListed` has moved to a fake clock, with the same rows and assertions.
+
+## Every excuse since v0.6.1
+
+A second reader (a model) read the changes to the checks in `lab/sim`, `lab/check` and `lab/evidence` since b5f9d0b1, for any case that they newly let pass.
+
+| What now passes | What allows it |
+|---|---|
+| A row with no value, for a block that was bid once | T11, which says that this is worse than v0.6.1 |
+| A false value for a bid that no relay served | Only a proposer that signs twice or strays has one, and the old check skipped all of those |
+| A wrong `replaced_ms`, while network time may be wrong | The conditions on clocks |
+| A suspect's bid that is passed over, though its block was valid | P7's conditions, as they were in v0.6.1 |
+| An envelope for an equivocated block with over 80% of the votes | P6 in Gloas, as it was in v0.6.1 |
+| An envelope that waits for votes, as a node's spec has a rule against its block | A new condition of P4, which [the conditions](../docs/dev/conditions.md#p4) now state |
+| A delivery in a short slot whose attestations were put off for it | P4's new condition on short slots |
+| Refusals while a staked bid lacks a second opinion, in two stories | P2, which leaves no other answer |
+| A date 150 ms old that a misled region refuses | P5's conditions, as they were in v0.6.1 |
+| A move of seats that a dead voter did not report | No promise. The checker had the wrong voters |

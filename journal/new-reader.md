@@ -39,6 +39,8 @@ These differ from v0.6.1, and did before the rewrite:
 | P2's conditions | A relay needs a quorum within a round trip of 350 ms |
 | P5's conditions | A relay also refuses if it does not hear that most regions hold the winner |
 | P4's conditions | In slots under 12 s, a timely block no longer has a second past attestations. P6 is the stricter for it |
+| P4's conditions | A block with an attester slashing is refused, or in Gloas waits for its votes, if any voter's beacon node says that EIP-8560 applies. Only the page on beacon nodes said so |
+| `replaced_ms` | It is new, and is wrong if network time is. No page said so |
 | P10 | It is new, and fails in four cases |
 | T11 | It was an open bug, and is a trade-off. It no longer gives a wrong value, but a block that was bid once can now lack one |
 | J3, C20 | They are new open bugs. X11 and R13 each have a case that is worse |
