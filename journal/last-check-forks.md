@@ -2,7 +2,7 @@
 
 A tester (a model) that wrote none of this ran unchanged relays as separate processes, on builds from 78d699c4 to 4483b0f2 and on v0.6.1's own binary. No real beacon node, simulator or proposer was run.
 
-**Within the promises' conditions, no bid or stake was lost, no header was wrong, and no leaf signed twice.** It found one stall, which is fixed, one wrong figure, and one step of the manual that could cost a sale.
+**Within the promises' conditions, no bid or stake was lost, no header was wrong, and no leaf signed twice.** It found one stall, which is fixed, one wrong figure, some refusals, and one step of the manual that could cost a sale.
 
 ## The promises
 
@@ -36,6 +36,8 @@ The last row also checked 99,774 answers to proposers, with 798 offers on collat
 
 One fixed case left four bids in v0.6.1's open auction: a replaced one, its replacement, a failed pledge, and a pledge with no verdict. The new relays served only the replacement, kept the collateral on hold, and delivered the old relays' header in 135 ms.
 
+At de95ddbd that case passed again, and two more runs with moving seats lost nothing. The table leaves them out.
+
 ## Finds
 
 | Find | State |
@@ -43,6 +45,7 @@ One fixed case left four bids in v0.6.1's open auction: a replaced one, its repl
 | [The change-over waited for ever](bugs/change-over-stranded.md) if a disk was lost part way | Fixed |
 | A rolling restart left a slot with no gossiped bid, four times of four, in Gloas and Izar. A relay is ready at once, but takes no turn for a slot and a half | The manual now says to wait two slots, and then every slot sold. `tollgate status` still succeeds before that |
 | A wiped relay's `status` and metrics give the takings as 0, or too low, until the next auction opens. It audits each auction once, and did so before its tables were refilled. Nothing wrong was stored | Open, with no test |
+| With no fault, 4 to 7% of headers were late or refused while staked bids overloaded the simulators: ten relays, 150 bids a second, and room for four blocks of 250 ms. It showed in four runs of four on one seed, and not on two other seeds, though one of those failed P1 by a rule that was not read. With more room, with quick simulators, and on v0.6.1, one run each passed | Open, not traced, with no test |
 | The devnet recorded a group's change of release only once its slowest relay was back, and so charged P1 for five sound acknowledgements | Fixed |
 
 ## What failed outside the promises
@@ -75,6 +78,6 @@ The devnet printed 76.19% for that run. Its first slot came less than a slot and
 
 ## Leads
 
-- Three envelopes in Izar took 1.0 to 2.1 s just after a restart or a cut. Two coincide with a run that took the whole machine. The third was on a bare quorum whose acknowledgements also took over a second. It was not repeated. In Gloas one slot's answers to a signed block also took over a second, during such a run.
+- Three envelopes in Izar took 1.0 to 2.1 s just after a restart or a cut. Two coincide with a run that took the whole machine. The third was on a bare quorum whose acknowledgements also took over a second. Its seed was played again with fewer networks beside it, and no envelope was late. In Gloas one slot's answers to a signed block also took over a second, during such a run.
 - Thirteen runs failed the devnet's rule on timely bids, and eight its rule on headers within 200 ms. Simulators of 250 ms with too little room, a busy machine, lost preferences (C15) and the refusals above explain those that were read. Not all were traced.
 - Not tried: a key that runs out, clones that peers can reach, a power cut, v0.6.0, and payloads of mainnet's size.
