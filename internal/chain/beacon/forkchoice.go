@@ -57,6 +57,16 @@ func (c *Client) FinalizedNext(ctx context.Context, root auction.Hash) (uint64, 
 	})
 }
 
+// ActivatesBy reports whether a pending builder is active in a slot's block, if that builds on the head. It is false if no node says.
+func (c *Client) ActivatesBy(ctx context.Context, builder Builder, slot auction.Slot) bool {
+	head, err := firstAnswer(ctx, c, func(n *node, ctx context.Context) (header, error) { return n.header(ctx, "head") })
+	if err != nil || c.network.Epoch(head.slot) >= c.network.Epoch(slot) {
+		return false
+	}
+	finalized, err := c.FinalizedNext(ctx, head.root)
+	return err == nil && builder.Epoch < finalized
+}
+
 func (t forkChoice) finalizedNext(root auction.Hash) (uint64, error) {
 	var epoch number
 	for name, node := range t {

@@ -34,6 +34,9 @@ func (e *exam) checkBuilder(ctx context.Context, network *eth.Network) {
 		return
 	}
 	builder, err := e.beacon.Builder(ctx, auction.PublicKey(ours.Key))
+	if err == nil && builder.Status == beacon.Pending && e.beacon.ActivatesBy(ctx, builder, network.SlotAt(time.Now())+1) {
+		builder.Status = beacon.Active // in the slot that is on sale, as relays go by
+	}
 	finding := fmt.Sprintf("builder %d is %s, with %s ETH and the withdrawal address %s",
 		builder.Index, builder.Status, config.InEther(builder.Balance), config.Address(builder.WithdrawalAddress))
 	switch captured := onchain.CheckOwner(builder, ours.WithdrawalAddress); {
