@@ -14,3 +14,5 @@
 Dates that nobody served could be saved, if each pledged header first had a quorum note its date. That adds a round trip to all of them, and was not built.
 
 **Test.** `TestNoDateIsRefusedAsAPledgeFails` is expected to fail.
+
+The [changes to headers after a loss](../headers-after-a-loss.md) do not touch this, and nothing further was tried with them. Its test still fails.

@@ -125,4 +125,4 @@ Voters still echoed each bid from its date, so requests waited 250 to 400 ms for
 | **Instead, no bid is backed while slow disks leave no region to spare,** in two runs | 20; 8 | 31; 49 | 16 and 1 |
 
 The first change alone is within the noise. The rule that was kept also covers the bids that are on their way at the loss. It costs time if a region dies just after every disk has stalled: the wait's p90 went from 46 to 125 ms in that story.
-What is left was not traced. One slot of those last two runs went unsold, and none of the others': its proposer asked the frozen relay first, and had 152 ms left for the rest.
+Most of what was left has [since been traced and mended](../headers-after-a-loss.md). Side by side, that scenario had 59 refused or late before, 6 after and none in v0.6.1. One slot of the table's last two runs went unsold, and none of the others': its proposer asked the frozen relay first, and had 152 ms left for the rest.

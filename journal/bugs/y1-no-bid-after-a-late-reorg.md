@@ -21,3 +21,5 @@ On running relays 38 of the 41 slow answers were still "no bid", since a new par
 A wait that is long enough takes most of a Gloas proposer's 500 ms, and one that keeps to 200 ms gains little. By those rates, `TestReorgs` would have broken the rule of 99% in a few runs of a hundred. It was not kept.
 
 A stream or `headerDelay` already gets the later bid.
+
+The [changes to headers after a loss](../headers-after-a-loss.md) do not touch this, and nothing further was tried with them. Its test still fails.

@@ -11,3 +11,5 @@ The other gap needs no fault. An auction's last bid is cut once its builder has 
 
 **Failed attempt.** The last bid was always kept until the next was stored. That test then got a bid, but it was the one that its builder had cancelled, which could stay on sale for 2 s.
 Builders are promised otherwise, and `TestALastBidThatIsLoweredFarIsNotKept` and `TestALastBidOutlivesADipThatIsSoonOver` failed. The only other bid is not yet stored, so what is left is to hold the request, as failed for Y1.
+
+The [changes to headers after a loss](../headers-after-a-loss.md) do not touch this, and nothing further was tried with them. Its test still fails.

@@ -25,7 +25,8 @@ const (
 
 func (r *Replicator) finishStranded() {
 	// Its copies may only be waiting for cores, disks or interfaces, and more would wait behind them.
-	if !r.node.Asked() || r.Peers.ShortOfCPU(r.Now) || r.Peers.Backlog() > longBacklog {
+	// Cores that were full earlier are no reason: their queues would have come back by the time that a bid is stranded.
+	if !r.node.Asked() || r.Peers.ShortOfCPU(r.Now) && r.Peers.Queueing() > 0 || r.Peers.Backlog() > longBacklog {
 		return
 	}
 	for stranded := range r.stamps.Stranded {

@@ -76,3 +76,26 @@ func TestHeadersKeepTheirTimeAsTwoRegionsAreCutOff(t *testing.T) {
 		}
 	})
 }
+
+// A network counts as short of CPU for long after its queues have gone. Two regions fail to sync a bid, and its entry relay dies.
+func TestHoldersFinishABidThoughCoresHaveLatelyBeenFull(t *testing.T) {
+	t.Parallel()
+	s, _ := nearSlot(t, 0, 100)
+	for _, r := range s.relays {
+		s.starve(r, 2*time.Second)
+	}
+	s.runUntil(s.slotStart(4) - 1200*ms)
+	key := s.open(4)
+	s.runFor(staleLimit)
+	s.save(key, 1, usEast)
+	s.runUntil(s.slotStart(4) - 100*ms)
+	for _, r := range s.list(in(usEast, usWest)) {
+		s.failDisk(r, time.Hour)
+	}
+	struck, got := only(s.follower(euWest)), &tally{}
+	s.offer(s.newBid(key, 2, 1), s.follower(euWest))
+	s.after(50*ms, func() { s.killAll(struck) })
+	s.askFor(500*ms, key, &struck, got)
+	s.runFor(1600 * ms)
+	s.demandAnswers(got)
+}

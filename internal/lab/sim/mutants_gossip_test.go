@@ -89,6 +89,7 @@ var gossipMutants = []mutant{
 	{"a voter whose news comes late leads by less", Available, "visibility/doubt.go", "-t.missedBy()", ""},
 	{"no word waits for a bid that a fault has delayed", Available, "visibility/echo.go", "case t.isDelayed(e):", "case false:"},
 	{"no copy from a silent region is awaited", Available, "visibility/expected.go", "t.Silent().Has(entry) {", "t.Silent().Has(entry) && false {"},
+	{"queues that have gone stop no finishing", Available, "replication/finish.go", " && r.Peers.Queueing() > 0", ""},
 	{"a pledge is echoed only once it is stored", Available, "visibility/expected.go", "if e.bid.Pledged {", "if false {"},
 	{"no bid is backed while slow disks leave no region to spare", Available, "visibility/expected.go", "p.slow != 0 &&", "false &&"},
 	{"the echo of a bid that is never stored falls", Available, "visibility/expected.go", "return t.now() < e.date.At+lapse", "return true"},

@@ -35,6 +35,7 @@ var stories = map[string]string{
 	"no word waits for a bid that a fault has delayed":               "TestHeadersKeepTheirTimeAsARegionDiesBesideTwoWithSlowDisks",
 	"no copy from a silent region is awaited":                        "TestHeadersKeepTheirTimeAsTwoRegionsAreCutOff",
 	"a backlog that yields no receipt is not believed":               "TestABidWhoseCopiesAreLostIsSentAgainWhateverTheBacklog",
+	"queues that have gone stop no finishing":                        "TestHoldersFinishABidThoughCoresHaveLatelyBeenFull",
 	"no bid is backed while slow disks leave no region to spare":     "TestARegionsLossCostsFewDatesThoughTwoOthersHaveSlowDisks",
 	"a slow disk does not excuse finishing what a loss has stranded": "TestHoldersWhoseDisksHaveJustStalledFinishABidThatALossHasStranded",
 	"a pledge is echoed only once it is stored":                      "TestABareQuorumRefusesNoDateForAPledgeThatOneRegionWillNotHold",
