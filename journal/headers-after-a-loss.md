@@ -21,9 +21,9 @@ These are the stories in `lab/sim/losses_test.go`, on links that are 30% lopside
 
 | | Requests | Without its rule | With it |
 |---|---|---|---|
-| A region dies beside two with slow disks | 9,765 | 282, and a median wait of 113 ms | 10, and 31 ms |
+| A region dies beside two with slow disks | 9,765 | 301, and a median wait of 113 ms | 10, and 31 ms |
 | One of three regions dies | 5,200 | 86 | 8 |
-| Two regions of five are cut off | 8,026 | 132 | 30 |
+| Two regions of five are cut off | 8,026 | 156 | 30 |
 
 On running relays, each run had four networks of ten relays with 11 slots each: two of pledged bids, one of firm and one of replaceable. `experiments/scenarios/mixed-faults.toml` is the first.
 The two builds alternated on an idle 32-core machine, with v0.6.1 beside each. No date had two winners, no header was stale, and every slot sold.
