@@ -1227,3 +1227,11 @@ A second reader (a model) read the changes to the checks in `lab/sim`, `lab/chec
 | Refusals while a staked bid lacks a second opinion, in two stories | P2, which leaves no other answer |
 | A date 150 ms old that a misled region refuses | P5's conditions, as they were in v0.6.1 |
 | A move of seats that a dead voter did not report | No promise. The checker had the wrong voters |
+
+## A repeat of terms with a tied date
+
+These await a second reader. No check of P8 changed, and no seed.
+
+- `TestTermsThatWereSignedAtAnEarlierReleaseAreKeptToo` spells out v0.6.1's reservation, since `reservationOf` now adds the value. It stores the same bytes as before.
+- `TestASignatureAndATokenAreEachHeldUpAtEveryStep` waits for its world's last calls before it replaces the links. The race detector showed that need in a new test that began in the same way.
+- Two mutants of terms name `isUnrivalled`, and remove the same conditions as before. One is new.

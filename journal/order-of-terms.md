@@ -11,3 +11,5 @@
 | Have each rival write a stamp and look for the other | Chosen. At most one succeeds, though both may fail |
 
 v0.6.0 stores and merges dated records of any kind, so the two new kinds need no new format. It reserves nothing itself, so the rules cover changes made at upgraded relays.
+
+A date alone did not tell two rivals apart, so a reservation [now has the value too](bugs/tied-repeat.md).

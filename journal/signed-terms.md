@@ -15,7 +15,7 @@ Only the chosen option was built.
 The signed container has no spare field, and old signers must keep working. So terms that ask for nothing are the way back to a token. The cost is that "no terms" cannot be protected by a signature.
 
 A check at the start of the token's request is not enough. `TestATokenThatRacesASignatureDoesNotUndoIt` slides one request past the other. Each side now writes and then reads the other's record.
-Two details matter there. A token's reservation ends in a byte, so that it shows under a signature's of the same millisecond. And a change with a wrong date used to overwrite the stamp, which would have lifted the bar. It now only reserves one.
+Two details matter there. A token's reservation must show under a signature's of the same millisecond, if its record would win. It ended in a byte for that, and [now has its value](bugs/tied-repeat.md). And a change with a wrong date used to overwrite the stamp, which would have lifted the bar. It now only reserves one.
 
 A signature that got 503 may bar tokens without having set its terms. Letting the token through would let the failed change undo a confirmed one.
 

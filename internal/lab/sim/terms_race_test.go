@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -12,11 +13,19 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
+// newQuietTermsWorld returns once the last push to a follower has ended, so that a test may replace the links.
+func newQuietTermsWorld(t *testing.T) *termsWorld {
+	w := newTermsWorld(t, 0)
+	time.Sleep(time.Minute)
+	w.net.Settle(t)
+	return w
+}
+
 // Random delays seldom hold both writers at the right steps, so this holds each at every step in turn.
 func TestASignatureAndATokenAreEachHeldUpAtEveryStep(t *testing.T) {
 	const link, steps, signer, member = 10 * ms, 8, 4, 5
 	bubble.Test(t, func(t *testing.T) {
-		w := newTermsWorld(t, 0)
+		w := newQuietTermsWorld(t)
 		held := map[roster.RelayID][2]time.Time{}
 		w.net.Cross = func(_ context.Context, from, _ roster.RelayID) error {
 			var hold [2]time.Time
@@ -42,6 +51,41 @@ func TestASignatureAndATokenAreEachHeldUpAtEveryStep(t *testing.T) {
 			w.judge(w.relays[1], auction.Slot(round+1), time.Now())
 		}
 		require.Len(t, w.readings, steps*steps)
+		time.Sleep(time.Minute)
+		for _, r := range w.relays {
+			require.NoError(t, r.Close())
+		}
+	})
+}
+
+// The change with the higher value is cut off at each step in turn. Its relay fixes the slot's terms once the cut has ended.
+func TestASidecarRepeatsOneOfTwoChangesWithOneDate(t *testing.T) {
+	const link, steps, kept, cut = 10 * ms, 6, 4, 5
+	bubble.Test(t, func(t *testing.T) {
+		w := newQuietTermsWorld(t)
+		var cutAt time.Time
+		w.net.Cross = func(_ context.Context, from, to roster.RelayID) (err error) {
+			time.Sleep(link)
+			w.locked(func() {
+				if (from == cut || to == cut) && time.Since(cutAt) > 0 && time.Since(cutAt) < 5*time.Second {
+					err = errors.New("lost")
+				}
+			})
+			return err
+		}
+		w.relays[kept].skew, w.relays[cut].skew = 0, 0
+		for step := range steps {
+			time.Sleep(10 * time.Second)
+			w.locked(func() { cutAt = time.Now().Add(time.Duration(step)*2*link + link/2) })
+			w.after(0, func() { w.setByToken(w.relays[kept], 0, 0, false) })
+			w.after(0, func() { w.setByToken(w.relays[cut], 1, 0, false) })
+			w.running.Wait()
+			time.Sleep(ms)
+			require.True(t, w.setByToken(w.relays[1], 0, 0, true))
+			time.Sleep(10 * time.Second)
+			w.judge(w.relays[cut], auction.Slot(step+1), time.Now())
+		}
+		require.Len(t, w.readings, steps)
 		time.Sleep(time.Minute)
 		for _, r := range w.relays {
 			require.NoError(t, r.Close())

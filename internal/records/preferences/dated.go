@@ -18,7 +18,8 @@ import (
 //	the rest  its value
 //
 // A change that failed may be on a minority, where the next writer does not see it. So a quorum reserves each date before
-// any relay has its value. A change that begins later reads the reservation, and takes a later date whatever the clocks say.
+// any relay has its record. A change that begins later reads the reservation, and takes a later date whatever the clocks say.
+// Rivals may share a date, and then the higher value wins. So a reservation has the value too, and is ordered as its record is.
 const datedKeySize, datedHeadSize = 1 + keySize, 1 + keySize + 8
 
 func (k kind) isDated() bool { return k >= standingTerms }
@@ -47,7 +48,13 @@ func reservationKey(of []byte) []byte {
 }
 
 func reservationOf(record []byte) []byte {
-	return newDated(reservationKey(record), dateOf(record), nil)
+	return newDated(reservationKey(record), dateOf(record), valueOf(record))
+}
+
+// isUnrivalled reports whether no relay had a record that beats this one when the reading began.
+// The reservations of v0.6.1 have no value, and v0.6.0 made none.
+func isUnrivalled(record []byte, held map[string][]byte) bool {
+	return bytes.Compare(reservationOf(record), held[string(reservationKey(record))]) >= 0
 }
 
 // withReservations returns what must be read of a quorum before keys are changed.
@@ -68,9 +75,6 @@ func successor(key []byte, held map[string][]byte, now time.Time, value []byte) 
 	return newDated(key, max(millis(now), lastDate(key, held)+1), value)
 }
 
-// unsigned ends a reservation that is not a signature's. It beats a signature's of the same date, whose writer then sees it.
-const unsigned = 1
-
 // reserve must succeed before successors are put. Now is zero if peers have not confirmed the clock.
 func (t *Table) reserve(ctx context.Context, successors [][]byte, now time.Time) error {
 	if now.IsZero() && len(successors) > 0 {
@@ -78,7 +82,7 @@ func (t *Table) reserve(ctx context.Context, successors [][]byte, now time.Time)
 	}
 	var reservations [][]byte
 	for _, record := range successors {
-		reservations = append(reservations, append(reservationOf(record), unsigned))
+		reservations = append(reservations, reservationOf(record))
 	}
 	return t.put(ctx, reservations...)
 }

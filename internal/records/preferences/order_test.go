@@ -74,6 +74,48 @@ func TestAChangeThatFailedUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
+// Rivals that begin together get one date, and the one that failed may have the value that wins a tie.
+func TestAChangeThatFailedUndoesNoRepeatOfItsRival(t *testing.T) {
+	terms := map[string]eth.Terms{"token": only(1), "signature": only(1), "withdrawal": {}}
+	for _, ways := range [][2]string{{"token", "token"}, {"signature", "signature"}, {"withdrawal", "signature"}} {
+		for cutAfter := link / 2; cutAfter < 10*link; cutAfter += 2 * link {
+			t.Run(fmt.Sprint(ways, cutAfter), func(t *testing.T) {
+				bubble.Test(t, func(t *testing.T) {
+					start, repeated := time.Now().Add(time.Minute), terms[ways[0]]
+					tables := openSlow(t, func(id roster.RelayID) bool {
+						return id == 5 && time.Since(start) > cutAfter && time.Since(start) < time.Minute
+					})
+					time.Sleep(time.Until(start))
+					var rivals sync.WaitGroup
+					rivals.Go(func() { _ = setBy(t.Context(), ways[0], tables[4], repeated, noon) })
+					rivals.Go(func() { _ = setBy(t.Context(), ways[1], tables[5], only(2), noon) })
+					rivals.Wait()
+					err := setBy(t.Context(), "sidecar", tables[0], repeated, noon.Add(time.Second))
+					if err != nil && ways[1] == "signature" {
+						requireRefusal(t, err, SignedTerms)
+						return
+					}
+					require.NoError(t, err)
+					time.Sleep(time.Minute)
+					requireStanding(t, tables[5], validator, repeated)
+				})
+			})
+		}
+	}
+}
+
+func TestARepeatOfTermsFromAnEarlierReleaseKeepsTheirDate(t *testing.T) {
+	value, _ := choosy.Encode()
+	terms := newDated(datedKey(standingTerms, validator), 1, value)
+	for _, stored := range [][][]byte{{terms}, {terms, newDated(reservationKey(terms), 1, nil)}} {
+		_, tables := openAll(t)
+		grantOwn(t, tables[0])
+		require.NoError(t, tables[0].put(t.Context(), stored...))
+		require.NoError(t, setBy(t.Context(), "sidecar", tables[5], choosy, noon))
+		require.EqualValues(t, 1, requireStanding(t, tables[4], validator, choosy))
+	}
+}
+
 func TestOfSignedTermsWithOneTimestampOnlyThoseThatStandAreConfirmed(t *testing.T) {
 	for lead := -10 * link; lead <= 10*link; lead += link {
 		bubble.Test(t, func(t *testing.T) {

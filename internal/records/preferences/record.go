@@ -50,7 +50,7 @@ const (
 	stamp         // the signed terms that were last begun, under their timestamp
 	trace         // a member's command, as JSON
 
-	// reserved is added to a dated kind, for the record of the latest date that a change may have.
+	// reserved is added to a dated kind, for the highest record that a change may have left.
 	reserved kind = 0x40
 )
 

@@ -65,7 +65,7 @@ var errOvertaken = auction.Refuse(auction.Unavailable, "another change may have 
 //
 // A writer stores its stamp, reads the terms, stores its own, and reads the stamp. Of two with one timestamp, either the
 // one with the higher stamp finds the other's terms, or the other finds that stamp. So at most one succeeds.
-// A token's writer reserves its date and then reads the stamp. So either it finds the stamp and gives up, or its reservation is found here.
+// A token's writer reserves its record and then reads the stamp. So it finds the stamp and gives up, or its record loses, or its reservation is found here.
 func (t *Table) SetSignedTerms(ctx context.Context, signed eth.SignedTerms, now time.Time) error {
 	value, err := t.encodeTerms(ctx, &signed.Terms)
 	if err != nil {
@@ -93,7 +93,7 @@ func (t *Table) SetSignedTerms(ctx context.Context, signed eth.SignedTerms, now 
 	if held, err = t.Lookup(ctx, withReservations([][]byte{key})); err != nil {
 		return errUnconfirmed
 	}
-	if current := held[string(key)]; !bytes.Equal(held[string(reservationKey(key))], reservationOf(record)) {
+	if current := held[string(key)]; !isUnrivalled(record, held) {
 		return errOvertaken
 	} else if !bytes.Equal(current, before) && !bytes.Equal(current, record) && dateOf(current) >= dateOf(record) {
 		return stale(dateOf(current))

@@ -85,7 +85,7 @@ func TestTermsThatWereSignedAtAnEarlierReleaseAreKeptToo(t *testing.T) {
 	terms := newDated(datedKey(standingTerms, validator), 1, value)
 	for release, stored := range map[string][][]byte{
 		"v0.6.0": {terms},
-		"v0.6.1": {terms, reservationOf(terms), newDated(datedKey(stamp, validator), 1, value)},
+		"v0.6.1": {terms, newDated(reservationKey(terms), 1, nil), newDated(datedKey(stamp, validator), 1, value)},
 	} {
 		t.Run(release, func(t *testing.T) {
 			_, tables := openAll(t)

@@ -133,7 +133,7 @@ func (t *Table) setStage(ctx context.Context, r Request, stage []auction.PublicK
 		switch standing, _ := termsIn(record); {
 		case !covers(held[string(tokens[i])]):
 			others = append(others, stage[i])
-		case (r.Periodic || signed) && bytes.Equal(standing, value) && dateOf(record) == lastDate(key, held):
+		case (r.Periodic || signed) && bytes.Equal(standing, value) && isUnrivalled(record, held):
 			repeats = append(repeats, record) // only a minority may have it
 		case signed:
 			signers = append(signers, stage[i])
