@@ -117,7 +117,7 @@ type Replicator struct {
 	facts    map[auction.Hash]*facts
 	inFlight []*facts
 	owed     []owedVote
-	// unseconded are stored, and wait for an opinion.
+	// unseconded wait for an opinion.
 	unseconded []*facts
 }
 

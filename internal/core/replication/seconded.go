@@ -5,7 +5,7 @@ import "slices"
 // A bid of stake cannot be signed until two regions have passed it, and once it is in a register no lower one can be served.
 // So it stays out until then, as if it lacked a receipt, and an older bid can be sold meanwhile.
 
-// isSeconded reports whether a bid that most regions hold may enter the register, and otherwise has it wait for Seconded.
+// isSeconded reports whether a bid may enter the register once most regions hold it, and otherwise has it wait for Seconded.
 func (r *Replicator) isSeconded(f *facts) bool {
 	seconded := r.node.Seconded(f.bid)
 	if !seconded && !slices.Contains(r.unseconded, f) {

@@ -132,8 +132,10 @@ func (r *Replicator) mergeIfStored(f *facts) {
 		record.AddHolders(receipt.Holders)
 	}
 	id := f.bid.StepID()
+	seconded := r.isSeconded(f)
+	r.stamps.Seconded(id, seconded)
 	if r.stamps.Held(id, f.receipts.Regions()); len(f.receipts) >= r.Roster.Majority() {
-		if r.noteLanded(f); r.isSeconded(f) {
+		if r.noteLanded(f); seconded {
 			r.node.Merge(f.bid, r.stamps.VisibleFrom(id))
 		}
 	}

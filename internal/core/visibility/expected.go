@@ -52,6 +52,13 @@ func (t *Table) Held(id auction.Hash, regions roster.Regions) {
 	}
 }
 
+// Seconded notes whether a bid has all the opinions that it needs to be stored.
+func (t *Table) Seconded(id auction.Hash, seconded bool) {
+	if k := t.find(id); k != nil && k.unseconded == seconded {
+		t.learn(k, func() { k.unseconded = !seconded })
+	}
+}
+
 // learn makes a change to what is known of a bid, and arranges a tick if a word had stopped for that.
 func (t *Table) learn(k *known, change func()) {
 	stops := func(e expected) bool { return e.known == k && t.isOpen(e) && !t.isBacked(e) && e.date.At <= t.spoken }
@@ -75,6 +82,9 @@ func (t *Table) isOpen(e expected) bool { return !e.isStored() && t.holds(e) }
 func (t *Table) isBacked(e expected) bool {
 	h := t.host
 	if e.bid.Pledged { // voters may refuse to hold it, and no further copy would then get it stored
+		return false
+	}
+	if e.unseconded { // its run may be far back in a simulator's queue
 		return false
 	}
 	// After one region's loss it would need a slow disk, and be stored later than a request waits.

@@ -63,6 +63,8 @@ type known struct {
 	bid *auction.Bid
 	// told is set once its Valid or a copy has come. A voter that hears of it only by a receipt is seldom alone, and others have spoken past it.
 	told bool
+	// unseconded is set while it takes stake, and lacks a second opinion.
+	unseconded bool
 	// held are the regions whose receipts have come, and step is set once it has been merged.
 	held roster.Regions
 	step register.Step

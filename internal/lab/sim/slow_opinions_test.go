@@ -46,3 +46,37 @@ func TestStakeIsSoldThoughOnlyOneRegionsSimulatorIsQuick(t *testing.T) {
 		})
 	}
 }
+
+// Receipts come long before the second opinion, which waits its turn at a busy simulator.
+func TestNoDateWaitsForALateSecondOpinion(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []time.Duration{0, 100 * ms, 300 * ms, 700 * ms} {
+		t.Run(lag.String(), func(t *testing.T) {
+			tellOfStake(t, func(s story, key auction.Key) {
+				s.evenRuns = true
+				s.stake(key, 1, 0, s.follower(usEast))
+				askFor := func(span time.Duration) {
+					for end := s.now + span; s.now < end; s.runFor(20 * ms) {
+						for region := range s.roster.Regions() {
+							asked, r := s.now, s.follower(region)
+							s.query(r, headers.Query{Key: key, ToSign: true, Moment: &asked}, func(a host.Answer) {
+								if waited := s.now - asked; a.Bid == nil || waited > 200*ms {
+									s.violate(Available, "a proposer waited %v, and was refused with: %v", waited, a.Refusal)
+								}
+							})
+						}
+					}
+				}
+				askFor(staleLimit)
+				late := s.newBid(key, 2, 1)
+				late.staked = true
+				s.offer(late, s.follower(usEast))
+				s.runWhile(func() bool { return s.simulators[usEast].running == 0 })
+				s.simulation += lag // for every run but the entry's, which has started
+				askFor(lag + 600*ms)
+				s.runFor(time.Second)
+				require.True(t, late.acked())
+			})
+		})
+	}
+}
