@@ -22,6 +22,8 @@ const (
 	eagerSearch = MaxStaleness
 	// searchers is how many of a region's followers otherwise look at any one poll.
 	searchers = 24
+	// settling is how long a follower keeps its time rather than take a voter's guess. A sample lasts longer.
+	settling = time.Second
 )
 
 // follower is pushed to by its first sources that are fresh. The first of them feeds it, and it polls the rest. It turns to a stand-in while none is fresh.
@@ -31,6 +33,8 @@ type follower struct {
 	standIn  source
 	nextPoll time.Duration
 	searches int
+	// settledAt is when a voter last gave it a time that was more than a guess.
+	settledAt time.Duration
 }
 
 // source is a relay that a follower pulls from.
@@ -43,7 +47,7 @@ type source struct {
 
 func newFollower(g *Gossip) *follower {
 	h := g.host
-	f := &follower{Gossip: g, nextPoll: h.Now, standIn: source{freshAt: freshness.Never}}
+	f := &follower{Gossip: g, nextPoll: h.Now, settledAt: freshness.Never, standIn: source{freshAt: freshness.Never}}
 	for _, id := range peers.Sources(h.Roster, h.Self) {
 		f.sources = append(f.sources, source{id: id, heardAt: h.Now, freshAt: h.Now, pulledAt: freshness.Never})
 	}
@@ -137,13 +141,24 @@ func (f *follower) hasStandIn() bool {
 	return f.host.Now-f.standIn.freshAt <= upstreamSilence+f.host.RoundTripTo(f.standIn.id)
 }
 
+// takeTime passes over a voter that has just started, and has only its own clock. One that stays unsettled is in a tie, and is followed.
+func (f *follower) takeTime(from host.Route, state *message.State) {
+	h := f.host
+	if state.Settled {
+		f.settledAt = h.Now
+	} else if h.Roster.Votes(from.Peer) && h.Now < f.settledAt+settling {
+		return
+	}
+	f.sample(from, state, state.Network)
+	f.clock.Inherit(from.Peer, state.TimeDoubt)
+}
+
 // heard follows a source's reply with the next pull. It keeps the nearest other relay that has given a fresh one as the stand-in.
 func (f *follower) heard(from host.Route, state *message.State) {
 	h, peer := f.host, from.Peer
 	at := slices.IndexFunc(f.sources, func(s source) bool { return s.id == peer })
 	if at < 0 || peer == f.feeder().id { // the others are heard too seldom to bring a correction in time
-		f.sample(from, state, state.Network)
-		f.clock.Inherit(peer, state.TimeDoubt)
+		f.takeTime(from, state)
 	}
 	if h.Now-state.Asked.At >= goingStale {
 		return // a reply that sat in a queue says nothing of its sender now

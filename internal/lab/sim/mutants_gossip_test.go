@@ -120,6 +120,7 @@ var gossipMutants = []mutant{
 		" && m.VisibleBy <= moment", "",
 	},
 	{"a follower has two paths", Available, "gossip/follow.go", "paths = 2", "paths = 1"},
+	{"a follower takes no guess at the time", RightTime, "gossip/follow.go", "settling = time.Second", "settling = 0"},
 	{"a follower seeks proof by both paths", Available, "gossip/hurry.go", "if !first || s.id == f.feeder().id || f.host.Roster.Votes(s.id) {", "if s.id == f.feeder().id {"},
 	{"followers hear of a claim at once", Available, "delivery/claims/claim.go", "if len(c.Roots) != len(before.Roots) || c.Published != before.Published {", "if _ = before; false {"},
 	{

@@ -13,6 +13,7 @@ var stories = map[string]string{
 	"a proposer waits for the second opinion":          "TestNoBlockIsSignedForThoughItWasSavedOnOneSimulatorsWord",
 	"the second opinion starts with the first":         "TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting",
 	"stake with one opinion enters no register":        "TestStakeIsSoldThoughOnlyOneRegionsSimulatorIsQuick",
+	"a follower takes no guess at the time":            "TestAFollowerTakesNoWrongClockFromAVoterThatHasJustStarted",
 	"stake with one opinion is not echoed":             "TestNoDateWaitsForALateSecondOpinion",
 	"an entry relay seeks a late opinion":              "TestStakeIsSoldThoughTheSecondOpinionFails",
 	"a node is asked for an auction that nobody heard": "TestAnAuctionThatIsAnnouncedWhileEveryRelayIsDownTakesBids",
