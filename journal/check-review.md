@@ -1230,8 +1230,10 @@ A second reader (a model) read the changes to the checks in `lab/sim`, `lab/chec
 
 ## A repeat of terms with a tied date
 
-These await a second reader. No check of P8 changed, and no seed.
+No check of P8 changed, and no seed.
 
 - `TestTermsThatWereSignedAtAnEarlierReleaseAreKeptToo` spells out v0.6.1's reservation, since `reservationOf` now adds the value. It stores the same bytes as before.
 - `TestASignatureAndATokenAreEachHeldUpAtEveryStep` waits for its world's last calls before it replaces the links. The race detector showed that need in a new test that began in the same way.
 - Two mutants of terms name `isUnrivalled`, and remove the same conditions as before. One is new.
+
+**Second reading (a model): as strict.** The reservation's bytes are those that 78d699c4 wrote. The wait comes before the script, whose steps and demands are the same. No other test changed up to 69b3c1a5.

@@ -43,4 +43,4 @@ These differ from v0.6.1, and did before the rewrite:
 | `replaced_ms` | It is new, and is wrong if network time is. No page said so |
 | P10 | It is new, and fails in four cases |
 | T11 | It was an open bug, and is a trade-off. It no longer gives a wrong value, but a block that was bid once can now lack one |
-| J3, C20 | They are new open bugs. X11 and R13 each have a case that is worse |
+| J3, C20, T15 | They are newly listed as open bugs. X11 and R13 each have a case that is worse |
