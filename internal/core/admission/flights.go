@@ -21,6 +21,8 @@ const (
 	overduePercent = 75
 	// The whole network's backlog counts too, since a region that has launched little would not know of it. A few starved holders can cause usualBacklog.
 	usualBacklog = 400 * time.Millisecond
+	// What a delay has over calmDelay is a queue, to which every region that launches has added.
+	calmDelay = 50 * time.Millisecond
 	// A relay is stuck if a bid left it stuckAfter ago, or stuckFactor times the usual delay, and neither that nor a later one has been stored.
 	stuckAfter, stuckFactor = 600 * time.Millisecond, 4
 	// An upload is passed over if it reports no bytes for stall, or is unfinished after uploadHold. Only its
@@ -68,7 +70,9 @@ type flights struct {
 	watch   *watch
 	regions Liveness
 	// No replaceable bid stands in for another, so no region yields those. Each that launches them shares the network until its time here.
-	sharesUntil  [roster.MaxRegions]time.Duration
+	sharesUntil [roster.MaxRegions]time.Duration
+	// One that launches firm bids shares only its queues, since it will yield or be yielded to once those are short.
+	queuesUntil  [roster.MaxRegions]time.Duration
 	transferTime func(bytes int) time.Duration
 	list         []*flight
 }
@@ -228,13 +232,18 @@ func (fs *flights) foreseen(of []*flight) lateness {
 	return l
 }
 
+// shared adds to this region's lateness for the others that are launching. Each would otherwise take the whole network's room for its own.
+func (fs *flights) shared(own lateness) lateness {
+	all, queued := own, max(own-latenessOf(calmDelay, fs.usualBytes), 0)
+	for rival := range fs.Roster.Regions() {
+		all += own/2*lateness(oneIf(fs.Now < fs.sharesUntil[rival])) + queued*lateness(oneIf(fs.Now < fs.queuesUntil[rival]))
+	}
+	return all
+}
+
 // next returns when a launch may follow some flights, or a bid that may be its slot's last.
 func (fs *flights) next(of []*flight) (at, hastened time.Duration) {
-	halves := lateness(2)
-	for _, until := range fs.sharesUntil {
-		halves += lateness(oneIf(fs.Now < until))
-	}
-	foreseen, eachByte := fs.foreseen(of)*halves/2, slowestByte
+	foreseen, eachByte := fs.shared(fs.foreseen(of)), slowestByte
 	if fs.Peers.Backlog() > usualBacklog {
 		eachByte *= 2
 	}

@@ -11,6 +11,8 @@ import (
 const (
 	// A bid is heavy if the network takes longer over its bytes than heavyAfter, which is more than the longest round trip.
 	heavyAfter = 200 * time.Millisecond
+	// A burst's own queue delays every launch for a while, so the quickest of each lightMemory counts. One that takes hopeless cuts that short.
+	lightMemory, hopeless = 12 * time.Second, 2 * heavyAfter
 	// Something other than its size explains the delay of a bid that has under alwaysLight.
 	alwaysLight = int(heavyAfter / slowestByte)
 	// Until a large launch has been timed an upload stands for its copies, of which an interface may have to carry four.
@@ -20,11 +22,10 @@ const (
 	uncheckedBytes = 4 << 20
 )
 
-// scales has how many bytes the network may carry without the way, by the last two large launches. A
-// straggler delays some launches and a queue delays them all, so the quicker counts.
+// scales has how many bytes the network may carry without the way, by the quickest large launch of the last two periods that had any.
 type scales struct {
-	light      [2]int
-	knownUntil time.Duration
+	light                  [2]int
+	knownUntil, periodEnds time.Duration
 	// hearsay is set if another region has timed them.
 	hearsay bool
 }
@@ -32,7 +33,7 @@ type scales struct {
 func (s *scales) known(now time.Duration) bool { return now < s.knownUntil }
 
 func (s *scales) set(now time.Duration, light int) {
-	*s = scales{[2]int{light, light}, now + delayMemory, true}
+	*s = scales{light: [2]int{light, light}, knownUntil: now + delayMemory, hearsay: true}
 }
 
 func (s *scales) get(now time.Duration) int {
@@ -61,7 +62,10 @@ func (fs *flights) weigh(f *flight) {
 	if f.hadWay || !s.known(fs.Now) { // with the way, nothing else can have delayed it
 		s.set(fs.Now, light)
 	}
-	*s = scales{light: [2]int{s.light[1], light}, knownUntil: fs.Now + delayMemory}
+	if fs.Now >= s.periodEnds || took > hopeless {
+		s.light, s.periodEnds = [2]int{s.light[1], light}, fs.Now+lightMemory
+	}
+	s.light[1], s.knownUntil, s.hearsay = max(s.light[1], light), fs.Now+delayMemory, false
 }
 
 // light returns the size above which a bid is heavy.

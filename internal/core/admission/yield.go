@@ -150,7 +150,7 @@ func (s *scheduler) betEnds() time.Duration {
 // onLaunch weighs a bid that some region has just found valid.
 func (s *scheduler) onLaunch(entry roster.RelayID, m *message.Valid) {
 	own, rival := s.Self.Region, s.Roster.RegionOf(entry)
-	if m.Floor == 0 { // it is being tried again, or has yet to pass
+	if m.Floor == 0 { // it is being tried again, or has been pledged
 		return
 	}
 	if m.Bid.Sequence != 0 {
@@ -158,6 +158,9 @@ func (s *scheduler) onLaunch(entry roster.RelayID, m *message.Valid) {
 			s.sharesUntil[rival] = s.Now + 2*s.bet(m.Gap)
 		}
 		return
+	}
+	if rival != own {
+		s.queuesUntil[rival] = s.Now + 2*s.bet(m.Gap)
 	}
 	s.floors[rival] += (m.Floor - s.floors[rival]) / time.Duration(1+(floorMemory-1)*oneIf(s.floors[rival] != 0))
 	s.race.ownRun += oneIf(rival == own)

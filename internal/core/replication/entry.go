@@ -66,7 +66,7 @@ func (r *Replicator) Stage(upload Upload, holders placement.Placement) {
 func (r *Replicator) Pledge(upload Upload, holders placement.Placement) {
 	host.Assert(upload.Bid.Pledged, "only a pledged bid is served unproved")
 	a, f, date := r.launch(upload, holders)
-	news := &message.Valid{Asked: r.Stamp(), Bid: *upload.Bid, Date: date, SentTo: holders.Relays()}
+	news := &message.Valid{Asked: r.Stamp(), Bid: *upload.Bid, Date: date, SentTo: holders.Relays(), Gap: r.pace.Gap, Floor: r.soonest()}
 	if r.savedIn != a.Key {
 		news.Opening = a.Opening
 	}
@@ -117,7 +117,10 @@ func (r *Replicator) order(upload Upload, holders placement.Placement, date *mes
 func (r *Replicator) attempted(x *replication, holders placement.Placement) {
 	ask := &message.Valid{Asked: r.Stamp(), Bid: *x.Bid, Date: x.date, Receipts: x.facts.receipts}
 	if x.retries == 0 {
-		ask.SentTo, ask.StrangersBytes, ask.Gap, ask.Floor = holders.Relays(), x.StrangersBytes, r.pace.Gap, r.soonest()
+		ask.SentTo, ask.StrangersBytes = holders.Relays(), x.StrangersBytes
+	}
+	if x.retries == 0 && !x.Metered { // or its pledge was the launch that other regions go by
+		ask.Gap, ask.Floor = r.pace.Gap, r.soonest()
 	}
 	if r.savedIn != x.Bid.Key {
 		ask.Opening = x.auction.Opening

@@ -60,8 +60,11 @@ func (r *Replicator) Bar(key auction.Key) *auction.Rank {
 // would gain nothing: whatever way a second copy took, the first could have taken.
 func (r *Replicator) Underway(key auction.Key, rank *auction.Rank) bool {
 	return rank.Beats(r.storedRank(key)) && slices.ContainsFunc(r.inFlight, func(f *facts) bool {
-		if f.bid.Rank != *rank || f.bid.Key != key || f.bid.Pledged || r.Now-f.firstAt >= parkLimit {
+		if f.bid.Rank != *rank || f.bid.Key != key || r.Now-f.firstAt >= parkLimit {
 			return false
+		}
+		if f.bid.Pledged && len(f.receipts) >= r.Roster.Majority() { // it is on time, and awaits its verdict
+			return !r.Due(f.firstAt + parkLimit)
 		}
 		date := r.stamps.DateOf(f.bid.StepID())
 		return date != nil && !r.Due(r.Now+date.At.Time()+host.LateTimer-r.NetworkTime)

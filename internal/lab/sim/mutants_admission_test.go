@@ -19,6 +19,7 @@ var pacingMutants = []mutant{
 	{"a heavy bid waits for the way", Available, "admission/weight.go", "return pace.Light != 0 &&", "return pace.Light < 0 &&"},
 	{"a slow first upload is heavy", Available, "admission/weight.go", "pace.Untimed && bytes > fixedBytes", "pace.Untimed && bytes < 0"},
 	{"a straggler makes no bid heavy", Available, "admission/weight.go", "slices.Max(s.light[:])", "slices.Min(s.light[:])"},
+	{"hopeless launches make bids heavy at once", Available, "admission/weight.go", "|| took > hopeless", ""},
 	{"a prompt launch ends an overload", Available, "admission/weight.go", "f.delay < usualReceipt &&", "f.delay < 0 &&"},
 	{"the gap goes by the median", Available, "admission/gauge.go", "g.upload() + sorted[1]", "g.upload() + sorted[2]"},
 	{"the quickest upload counts", Available, "admission/gauge.go", "slices.Min(g.uploads[:])", "slices.Max(g.uploads[:])"},

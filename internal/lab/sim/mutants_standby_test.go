@@ -7,4 +7,8 @@ var standbyMutants = []mutant{
 	{"a standby takes over once a date is missed", Progress, "replication/flights.go", "date != nil && !r.Due(", "date == nil || r.Now > 0 || !r.Due("},
 	{"a standby waits for no lost region", Progress, "admission/standby.go", " && a.config.Replicator.Silent() == 0", ""},
 	{"a bid that is underway is not launched again", Once, "replication/flights.go", "return rank.Beats(r.storedRank(key)) &&", "return false &&"},
+	{"a stored pledge is underway until its verdict", Once, "replication/flights.go", "return !r.Due(f.firstAt + parkLimit)", "return false"},
+	{"regions yield to a pledge", Once, "replication/entry.go", "Gap: r.pace.Gap, Floor: r.soonest()}", "Gap: r.pace.Gap}"},
+	{"regions share a queue", Once, "admission/yield.go", "s.queuesUntil[rival] = s.Now + 2*s.bet(m.Gap)", "s.queuesUntil[rival] = 0"},
+	{"a queue that passes makes no bid heavy", Progress, "admission/weight.go", "fs.Now+lightMemory", "fs.Now"},
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Once is broken by a bid that is uploaded at a second relay while the first is on time with it.
+// Once is broken by needless uploads, such as a bid's at a second relay while the first is on time with it.
 const Once Property = "launched-once"
 
 // tellOfOneBid has a builder bid at some relays, whose leads it knows, and gives the script its next bid.
@@ -129,4 +129,36 @@ func TestStandbysUnderFaults(t *testing.T) {
 		result := Run(standbysFrom+seed%2*pledgingFrom+seed, Trace{})
 		require.Empty(t, result.Violations, "seed %d", result.Seed)
 	}
+}
+
+// tellOfOnePledge has two relays stand by for a bid whose verdict takes at least 100 ms.
+func tellOfOnePledge(t *testing.T, script func(s story, b *bid, first *relay)) {
+	t.Helper()
+	tellOfCollateral(t, func(s story) {
+		key, entries := s.open(1), acrossTheWorld(s)
+		s.offerAt(s.newBid(key, 1, secured), entries...)
+		s.runFor(time.Second)
+		clear(s.counts)
+		b := s.newBid(key, 100, secured)
+		b.standbys, s.simulation = []*relay{entries[0], entries[2]}, 200*ms
+		s.offerAt(b, entries...)
+		script(s, b, entries[1])
+	})
+}
+
+func TestAPledgeThatIsUnderwayIsNotLaunchedAgain(t *testing.T) {
+	tellOfOnePledge(t, func(s story, b *bid, _ *relay) {
+		s.runUntil(b.offeredAt + 290*ms)
+		s.demandUploads(1)
+		s.runFor(time.Second)
+		require.Equal(t, 3, s.counts["bid: saved"])
+	})
+}
+
+func TestAStandbyTakesOverAPledgeWhoseVerdictHasDiedWithItsRelay(t *testing.T) {
+	tellOfOnePledge(t, func(s story, b *bid, first *relay) {
+		s.runFor(80 * ms)
+		s.killAll(only(first))
+		s.demandSavedWithin(b, 800*ms)
+	})
 }
