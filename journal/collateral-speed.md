@@ -12,6 +12,8 @@ These are 40 running relays on 32 cores, in three slots, at seeds 901, 902 and 9
 | A voter's CPU in a slot | 3,539, 3,209, 3,266 | 4,257, 4,269, 4,223 |
 | MB between regions in a slot | 528, 586, 618 | 683, 742, 740 |
 
+The later tail of 550 to 900 ms had [another cause](shared-queues.md).
+
 ## Which bids are not pledged
 
 In slots 2 and 3 all 2,125 uploads qualified, and no holder refused one. In slot 1, 113 to 123 of about 400 did not. The slot before it is not sold, and a pledge waits until that one is over.

@@ -62,6 +62,8 @@ For blobs, a bid that waits for its proofs is now answered as soon as it is beat
 
 ## Does it slow other workloads?
 
+It did, and [was narrowed](shared-queues.md). These were the first runs.
+
 Collateral, `osprey-full` and [starved machines](where-the-time-goes.md#the-fourth-question-for-separate-machines) were all slow after it. These runs of one slot alternated a5faad5f and 2e3207dc on one machine, on seeds 7601 to 7603.
 **They do not settle it,** since the host was starved in every run, and unevenly. They need repeating on a calm host, with a count of the grants that needed the way.
 
