@@ -71,7 +71,7 @@ type flights struct {
 	regions Liveness
 	// No replaceable bid stands in for another, so no region yields those. Each that launches them shares the network until its time here.
 	sharesUntil [roster.MaxRegions]time.Duration
-	// One that launches firm bids shares only its queues, since it will yield or be yielded to once those are short.
+	// For firm bids a region allows only for queues, and for rivals that are better placed. Those count twice, so that the best keeps its pace.
 	queuesUntil  [roster.MaxRegions]time.Duration
 	transferTime func(bytes int) time.Duration
 	list         []*flight
@@ -234,7 +234,7 @@ func (fs *flights) foreseen(of []*flight) lateness {
 
 // shared adds to this region's lateness for the others that are launching. Each would otherwise take the whole network's room for its own.
 func (fs *flights) shared(own lateness) lateness {
-	all, queued := own, max(own-latenessOf(calmDelay, fs.usualBytes), 0)
+	all, queued := own, 2*max(own-latenessOf(calmDelay, fs.usualBytes), 0)
 	for rival := range fs.Roster.Regions() {
 		all += own/2*lateness(oneIf(fs.Now < fs.sharesUntil[rival])) + queued*lateness(oneIf(fs.Now < fs.queuesUntil[rival]))
 	}

@@ -159,7 +159,7 @@ func (s *scheduler) onLaunch(entry roster.RelayID, m *message.Valid) {
 		}
 		return
 	}
-	if rival != own {
+	if s.betterPlaced(rival) {
 		s.queuesUntil[rival] = s.Now + 2*s.bet(m.Gap)
 	}
 	s.floors[rival] += (m.Floor - s.floors[rival]) / time.Duration(1+(floorMemory-1)*oneIf(s.floors[rival] != 0))
