@@ -23,9 +23,14 @@ Rows were alternated in pairs, on three machines. Those of one slot show the wor
 | The same | 1 | | 892, 429, 406 |
 | Pledges are yielded to, and launched once | 2 | 361, 506, 905* | |
 | A delay past 70 ms counts again for each region that launches | 1 | 375, 293, 535† | 343, 367, 284 |
-| **As built:** past 50 ms | 1 | 276, 293, 462 | 370, 321, 261 |
+| Past 50 ms | 1 | 276, 293, 462 | 370, 321, 261 |
+| Only better-placed regions count, and twice | 1 | 441, 286, 895* on a starved host | 389, 382, 357 |
+| v0.6.1, alternated with the row above | 1 | 383, 274, 320 | 475, 343, 507 |
 
-So narrowing the way cured nothing by itself on running relays, and sharing the queue did most. Plain `osprey` took 204, 192 and 220 as built, against 458, 225 and 210. The 458 was that machine's first run.
+So narrowing the way cured nothing by itself on running relays, and sharing the queue did most. Plain `osprey` took 204, 192 and 220 with the limit of 50 ms, against 458, 225 and 210. The 458 was that machine's first run. In the last set it took 204, 201 and 246.
+**Collateral is still slower than v0.6.1 there,** and can still break P5 on a starved host.
+
+**As built,** a queue is also shared only while there is a backlog. That last condition was not timed on those machines, and it gives up the simulator's gain on small ones.
 
 The simulator separates the smaller changes. These have two slots, on seeds 1 and up.
 
@@ -40,6 +45,8 @@ The simulator separates the smaller changes. These have two slots, on seeds 1 an
 
 ## What failed
 
+- **Sharing every delay with every region.** It slowed the best-placed region as a burst opened. `kestrel` on 20 small simulated relays lost 7 to 48 ms at p99 on five seeds of eight, and `TestKestrelBurstReachesEveryRelay` failed.
+  Counting only better-placed regions missed that test's 250 ms by 0.7. With the backlog as a condition, seven of the eight seeds are as they were with no sharing, and the eighth takes 484 for 479.
 - **Forgetting a quick launch only after 12 s.** On slow disks the proposer's bid was then 1,100 ms old and not 540, and the next slot was slow. So a launch of over 400 ms ends the period at once.
 - **Dropping the spare as soon as the backlog passes 100 ms.** Alone it gave collateral 750†, 302 and 930*. With sharing past 70 ms it gave 332, 310 and 357. But a region's loss soon after slow disks then had dates refused, in `TestARegionsLossCostsNoDateThoughDisksHaveLatelyBeenSlow`.
 - **No spare while bids are pledged.** Alone it gave 899*, 297 and 423†, and with the last two 321†, 287 and 307. One builder's collateral would take the spare from everyone for good.
@@ -51,3 +58,8 @@ The simulator separates the smaller changes. These have two slots, on seeds 1 an
 A pledge is encoded for the simulator, and is stored and announced twice. A voter takes 2.8 s of CPU in a slot where `osprey` takes 2.1, and forty of them then fill the 32 cores during a burst. Launches must be fewer, and each is later.
 In the simulator, whose `--fast` relays have cores of their own, the median is 163 against 153 with no simulator, and 215 with a simulator and no collateral. Its p99 is 229 against 194.
 On running relays collateral does gain at the median, which is 192 to 221 against about 265 without it.
+
+## Under overload
+
+These are runs of six slots on four cores, before the last two conditions were added. `overload-200mbit` broke P1 or P4 in seven runs of seven, and in six of seven before these changes.
+`overload-100mbit` passed twice with either build. In one run each, `overload-cores` passed where it had broken P5, and `overload-blobs` had 5 violations where it had 16.

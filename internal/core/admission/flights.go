@@ -234,7 +234,10 @@ func (fs *flights) foreseen(of []*flight) lateness {
 
 // shared adds to this region's lateness for the others that are launching. Each would otherwise take the whole network's room for its own.
 func (fs *flights) shared(own lateness) lateness {
-	all, queued := own, 2*max(own-latenessOf(calmDelay, fs.usualBytes), 0)
+	all, queued := own, lateness(0)
+	if fs.Peers.Backlog() > 0 { // or the delay is this region's own
+		queued = 2 * max(own-latenessOf(calmDelay, fs.usualBytes), 0)
+	}
 	for rival := range fs.Roster.Regions() {
 		all += own/2*lateness(oneIf(fs.Now < fs.sharesUntil[rival])) + queued*lateness(oneIf(fs.Now < fs.queuesUntil[rival]))
 	}
