@@ -31,6 +31,7 @@ So narrowing the way cured nothing by itself on running relays, and sharing the 
 **Collateral is still slower than v0.6.1 there,** and can still break P5 on a starved host.
 
 **As built,** a queue is also shared only while there is a backlog. That last condition was not timed on those machines, and it gives up the simulator's gain on small ones.
+On a quicker machine, which other work shared, collateral then took 274, 391 and 255. The one run of 78d699c4 beside them took 277, on the seed of the 391.
 
 The simulator separates the smaller changes. These have two slots, on seeds 1 and up.
 
