@@ -60,6 +60,8 @@ type Accounts struct {
 	// Sales must be set before an auction opens.
 	Sales    Sales
 	verdicts verdicts
+	// foretold has the activations that this relay's own nodes have foreseen.
+	foretold activations
 
 	id    *Identity
 	chain Chain
@@ -91,10 +93,11 @@ func (au *audit) isOf(policy *config.Policy) bool {
 	return policy.OnChainBuilder != nil && auction.PublicKey(policy.OnChainBuilder.Key) == au.builder
 }
 
-// NewAccounts also answers peers that ask for one.
+// NewAccounts also answers peers that ask for one, or for a second opinion on an activation.
 func NewAccounts(id *Identity, chain Chain, books Books, self roster.RelayID, peers rpc.Peers, log *slog.Logger) *Accounts {
 	a := &Accounts{id: id, chain: chain, books: books, self: self, peers: peers, log: log, audits: map[auction.Key]*audit{}, blocks: map[auction.Hash]beacon.BidBlock{}}
 	a.verdicts.blocks = map[auction.Hash]verdict{}
+	askForetold.Handle(peers, a.answerForetold)
 	askAccount.Handle(peers, func(_ context.Context, _ roster.RelayID, asked subject) (stake.Account, error) {
 		for _, found := range a.find(func(au *audit) bool { return au.subject() == asked && au.account != nil }) {
 			return *found.account, nil
