@@ -95,6 +95,9 @@ func TestACoopCrossesTheForkWithNoRestartAndRefillsItsStake(t *testing.T) {
 
 	sleepUntil(n.eth.Midway(4))
 	n.laterFork = "gloas"
+	// Terms do not wait for the builder.
+	sh.write("addresses.txt", wallet.String())
+	sh.run("terms addresses addresses.txt --config " + filepath.Join(n.Dir, "tokyo-1", "relay.toml"))
 	active := n.deposit(t, sh, keyFile, 10)
 	n.awaitStatus(t, tokyo, func(s status.Status) bool { return has(s, "builder_pending") })
 	n.requireAlertsAmong(t, "Refusing|ForkUnsupported")

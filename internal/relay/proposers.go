@@ -29,9 +29,17 @@ func (r *Relay) Ready() error {
 	if err := r.whyNotOpen(); err != nil {
 		return err
 	}
+	return cmp.Or(r.onChain.WhyNotReady(r.network.SlotAt(r.wallClock())), r.whyOutOfStep())
+}
+
+// whyOutOfStep is Ready for what needs the network's time and tables, but not its on-chain builder.
+func (r *Relay) whyOutOfStep() error {
+	if err := r.whyNotOpen(); err != nil {
+		return err
+	}
 	var refusal *auction.Refusal
 	r.driver.inspect(func(l *membership.Epochs, now node.Time) { refusal = l.Ready(now) })
-	return cmp.Or(r.onChain.WhyNotReady(r.network.SlotAt(r.wallClock())), asError(refusal), r.builders.Ready(), r.whyUninformed())
+	return cmp.Or(asError(refusal), r.builders.Ready(), r.whyUninformed())
 }
 
 // Unblind implements serve.Backend.

@@ -67,7 +67,7 @@ func (r *Relay) setTerms(ctx context.Context, request *serve.TermsRequest) error
 
 // confirmedTime is network time, or zero if that may be only this relay's own clock.
 func (r *Relay) confirmedTime() time.Time {
-	if r.Ready() != nil {
+	if r.whyOutOfStep() != nil {
 		return time.Time{}
 	}
 	return r.networkTime()
