@@ -335,6 +335,24 @@ func TestTakingsAreCheckedAgainstTheWallet(t *testing.T) {
 	}
 }
 
+// By the time that the refill's page is written, relays have forgotten the roster that named its builder.
+func TestARefillJustBeforeAMoveIsNoTheft(t *testing.T) {
+	w := newWorld()
+	w.finish(t, 1)
+	for range epoch - 1 {
+		w.extend(0)
+	}
+	w.moved = map[auction.Slot]int64{2*epoch - 1: -1e18}
+	w.extend(0).Deposits, w.balance = []beacon.BuilderDeposit{{Key: ourKey, Amount: 1e9}}, w.balance+1e9
+	w.agreed = []auction.PublicKey{spareKey}
+	require.NoError(t, w.catchUp(t))
+	w.finish(t, 2)
+	d, err := w.statement(t, Request{By: "slot"})
+	require.NoError(t, err)
+	require.Equal(t, "1", d.Summary.Deposits)
+	d.requireDifferences(t, nil)
+}
+
 func TestAVoterThatCannotReadTheWalletGivesTheOthersATurn(t *testing.T) {
 	w := newWorld()
 	w.sell(w.extend(10), 10e9)
@@ -348,6 +366,27 @@ func TestAVoterThatCannotReadTheWalletGivesTheOthersATurn(t *testing.T) {
 	d, err := w.statement(t, Request{By: "slot"})
 	require.NoError(t, err)
 	d.requireDifferences(t, map[auction.Slot]string{1: "0.00000003 ETH of takings from here on are unchecked"})
+}
+
+// With no simulator nothing is sold, so the epochs in which a theft would go unseen have no takings.
+func TestAnUnreadWalletIsNamedThoughNothingWasSold(t *testing.T) {
+	w := newWorld()
+	w.sell(w.extend(10), 10e9)
+	w.finish(t, 2)
+	w.blind, w.moved = true, map[auction.Slot]int64{9: -1e18}
+	for range epoch {
+		w.extend(0)
+	}
+	require.Error(t, w.catchUp(t))
+	require.NoError(t, w.catchUp(t))
+	w.blind = false
+	w.finish(t, 2)
+	d, err := w.statement(t, Request{By: "slot"})
+	require.NoError(t, err)
+	d.requireDifferences(t, map[auction.Slot]string{8: "unchecked, up to slot 11"})
+	d, err = w.statement(t, Request{By: "slot", From: "12"})
+	require.NoError(t, err)
+	d.requireDifferences(t, nil)
 }
 
 func FuzzParseRange(f *testing.F) {

@@ -127,6 +127,14 @@ func (w *writer) write(ctx context.Context, first auction.Slot, held []auction.S
 	}
 	page, end := &Page{First: first, ReadAt: final.Slot, Below: Link{Root: final.Parent, BuiltOn: final.BuiltOn}}, first+w.epoch
 	keys := slices.Concat(w.Builders(first), w.Builders(end-1), w.Builders(final.Slot))
+	// A builder that the members have left stays in the books while it has stake, since a former member may spend that.
+	if at, _ := slices.BinarySearch(held, first); at > 0 {
+		below, err := w.read(held[at-1])
+		if err != nil {
+			return err
+		}
+		keys = append(keys, below.keys()...)
+	}
 	next := w.depositIn(final, keys)
 	if end < w.top {
 		above, err := w.read(end)
@@ -137,14 +145,6 @@ func (w *writer) write(ctx context.Context, first auction.Slot, held []auction.S
 		if next = 0; len(above.Blocks) > 0 {
 			next = above.Blocks[0].Deposit
 		}
-	}
-	// A builder that the members have left stays in the books while it has stake, since a former member may spend that.
-	if at, _ := slices.BinarySearch(held, first); at > 0 {
-		below, err := w.read(held[at-1])
-		if err != nil {
-			return err
-		}
-		keys = append(keys, below.keys()...)
 	}
 	ours, err := w.lookUp(ctx, page, final, keys)
 	if err != nil {
@@ -161,6 +161,10 @@ func (w *writer) write(ctx context.Context, first auction.Slot, held []auction.S
 	if err := w.addWallet(ctx, page, payloads, payees); err != nil && !w.withoutWallet {
 		w.passed = &first
 		return err
+	} else if err != nil {
+		for i := range page.Blocks {
+			page.Blocks[i].Unchecked = slices.ContainsFunc(payloads, func(p payload) bool { return p.slot == page.Blocks[i].Slot })
+		}
 	}
 	return w.Ledger.PutPage(ctx, first, page.encode())
 }

@@ -45,6 +45,8 @@ type Block struct {
 	Deposit stake.Gwei `cbor:"6,keyasint,omitzero"`
 	// Wallet is nil unless the wallet was read, and the payload changed it or took stake.
 	Wallet *Movement `cbor:"7,keyasint,omitempty"`
+	// Unchecked is set if no voter could read the wallet, so the payload may have changed it.
+	Unchecked bool `cbor:"8,keyasint,omitzero"`
 }
 
 // Movement is what a payload did to the wallet.

@@ -144,6 +144,9 @@ func (s *Summary) enter(sheet *worked, visit func(*Line)) {
 	for _, b := range sheet.page.Blocks {
 		s.checkBalances(b.Slot)
 		s.balances.add(b)
+		if b.Unchecked && s.has(b.Slot) {
+			s.Wallet.miss(b.Slot)
+		}
 	}
 	s.checkBalances(sheet.first + s.Epoch)
 	s.balances.note(sheet.page)

@@ -97,24 +97,28 @@ type WalletCheck struct {
 	// Balance is the chain's figure after Slot, the last in which it changed. It is nil if none did.
 	Balance *uint256.Int
 	Slot    auction.Slot
-	// Unchecked are the takings for which no balance was read, and UncheckedFrom the slot of the first.
-	Unchecked     uint256.Int
-	UncheckedFrom auction.Slot
+	// Unchecked are the takings for which no balance was read.
+	Unchecked uint256.Int
+	// UncheckedFrom and UncheckedTo are the first and last payloads with no balance, or zero.
+	UncheckedFrom, UncheckedTo auction.Slot
 }
 
 func (c *WalletCheck) add(l *Line) {
 	if l.wallet != nil {
 		c.Balance, c.Slot = new(uint256.Int).SetBytes(l.wallet.After), l.Slot
-		return
-	} else if c.Unchecked.IsZero() {
-		c.UncheckedFrom = l.Slot
+	} else if !l.Takings.IsZero() {
+		c.Unchecked.Add(&c.Unchecked, &l.Takings)
+		c.miss(l.Slot)
 	}
-	c.Unchecked.Add(&c.Unchecked, &l.Takings)
+}
+
+func (c *WalletCheck) miss(slot auction.Slot) {
+	c.UncheckedFrom, c.UncheckedTo = min(cmp.Or(c.UncheckedFrom, slot), slot), max(c.UncheckedTo, slot)
 }
 
 func (c *WalletCheck) difference() string {
-	if c.Unchecked.IsZero() {
+	if c.UncheckedTo == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%s ETH of takings from here on are unchecked, since no simulator gave the wallet's balance", inEther(&c.Unchecked))
+	return fmt.Sprintf("the wallet and %s ETH of takings from here on are unchecked, up to slot %d, since no simulator gave its balance", inEther(&c.Unchecked), c.UncheckedTo)
 }
