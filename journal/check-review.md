@@ -1237,3 +1237,8 @@ No check of P8 changed, and no seed.
 - Two mutants of terms name `isUnrivalled`, and remove the same conditions as before. One is new.
 
 **Second reading (a model): as strict.** The reservation's bytes are those that 78d699c4 wrote. The wait comes before the script, whose steps and demands are the same. No other test changed up to 69b3c1a5.
+
+## A second region's forecast (awaits a second reader)
+
+- `TestAPendingBuilderSellsOnlyOnAParentThatFinalizesItsDeposit` opens its auctions at all three relays, since one alone no longer sells. Its assertions are unchanged.
+- `TestACoopCrossesTheForkWithNoRestartAndRefillsItsStake` also sets the list of addresses before its deposit.
