@@ -53,7 +53,7 @@ A bid is read back once for each relay that acknowledged it. Of the 623 sales, 6
 |---|---|---|
 | [A failed twin was served for 1.2 s after its builder was told](bugs/failed-twin.md) | P9 | Fixed in 4483b0f2 |
 | [A served bid is missing from the received bids](bugs/t15-unlisted-winner.md) | The data API's list | Open, as T15 |
-| A follower takes the wrong clock of a voter that has just restarted. For about 300 ms it gives a false `too_late` or `auction_closed`: 10 answers in two runs. In a third, a voter did so twice as its own clock stepped | Nothing in the exact conditions, which excuse a wrong clock for a second after a restart | Left. By reading, `gossip/follow.go` samples a source whose time is not `Settled` |
+| A follower takes the wrong clock of a voter that has just restarted. For about 300 ms it gives a false `too_late` or `auction_closed`: 10 answers in two runs. In a third, a voter did so twice as its own clock stepped | Nothing in the exact conditions, which excuse a wrong clock for a second after a restart | [Fixed for followers](bugs/follower-takes-a-guess.md) |
 
 Four early runs failed for faults of the new checker, whose rules were then corrected. Nobody else has read these three corrections.
 
