@@ -44,7 +44,7 @@ At de95ddbd that case passed again, and two more runs with moving seats lost not
 |---|---|
 | [The change-over waited for ever](bugs/change-over-stranded.md) if a disk was lost part way | Fixed |
 | A rolling restart left a slot with no gossiped bid, four times of four, in Gloas and Izar. A relay is ready at once, but takes no turn for a slot and a half | The manual now says to wait two slots, and then every slot sold. `tollgate status` still succeeds before that, which is [G9](bugs/g9-no-turn-after-a-restart.md) |
-| A wiped relay's `status` and metrics give the takings as 0, or too low, until the next auction opens. It audits each auction once, and did so before its tables were refilled. Nothing wrong was stored | Open, with no test |
+| A wiped relay's `status` and metrics give the takings as 0, or too low, until the next auction opens. It audits each auction once, and did so before its tables were refilled. Nothing wrong was stored | [Fixed](bugs/false-takings.md#a-wiped-relay-gave-too-low-a-figure): it says that it has yet to count them |
 | With no fault, 4 to 7% of headers were late or refused while staked bids overloaded the simulators: ten relays, 150 bids a second, and room for four blocks of 250 ms. It showed in four runs of four on one seed, and not on two other seeds, though one of those failed P1 by a rule that was not read. With more room, with quick simulators, and on v0.6.1, one run each passed | [Fixed](bugs/late-second-opinion.md), but for P1 |
 | The devnet recorded a group's change of release only once its slowest relay was back, and so charged P1 for five sound acknowledgements | Fixed |
 

@@ -24,6 +24,14 @@ Now a delivered block that has a row counts, whichever builder signed it.
 
 **Tests.** `TestABlockIsASaleOnlyWithTheHashAndValueThatWereSold` and `TestAChangeOfBuilderKeepsTheTakingsOfTheLast`.
 
+## A wiped relay gave too low a figure
+
+It audits each auction once, and may do so before its book and rows are refilled. For up to a slot it then said that blocks had paid 0 ETH, or too little.
+An audit now notes whether it skipped blocks, or met a delivered one with no row and no quorum's verdict. If so, or if the book has since passed its sum, `status` gives the takings as a floor, and the metric is left out.
+In one run of three the wiped relay did that for one slot, and no other relay did in any. Auditing again after the refill would only shorten that, and was not built.
+
+**Test.** `TestTakingsThatMayBeTooLowAreCalledPartial`.
+
 ## Taking out `devnet_stands_for`
 
 It is still there. Builders in a scripted run sign ahead, on a hash that the script names, so a sold block must have that hash for the next auction and its own for its row. These were judged by reading.

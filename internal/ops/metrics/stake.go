@@ -15,7 +15,9 @@ func (out sink) stake(s *onchain.Stake) {
 	ether("stake_balance", "The on-chain builder's balance.", s.Balance)
 	ether("stake_owed", "The part of the balance that bids may have promised to proposers.", s.Owed)
 	ether("stake_free", "The part of the balance that can still be bid.", s.Free)
-	ether("wallet_takings", "All that blocks bid from the stake have paid the wallet.", s.Takings)
+	if !s.Partial {
+		ether("wallet_takings", "All that blocks bid from the stake have paid the wallet.", s.Takings)
+	}
 	ether("stake_pace", "What a slot has lately cost the stake.", s.Pace)
 	runway := math.Inf(1)
 	if s.Runway != nil {

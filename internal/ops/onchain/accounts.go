@@ -30,7 +30,13 @@ const (
 )
 
 // askAccount lets a relay whose beacon nodes lack a block take bids on it all the same.
-const askAccount rpc.Procedure[subject, stake.Account] = "stake.account"
+const askAccount rpc.Procedure[subject, reading] = "stake.account"
+
+// reading is an account. Partial is set if its takings may leave out a sale, as when a new disk has yet to be refilled.
+type reading struct {
+	Account stake.Account
+	Partial bool
+}
 
 // subject is the branch that ends in Root, and a builder on it. That is the agreed one, whatever key a relay holds.
 type subject struct {
@@ -85,6 +91,7 @@ type audit struct {
 	opened   time.Time
 	done     chan struct{}
 	account  *stake.Account
+	partial  bool
 }
 
 func (au *audit) subject() subject { return subject{au.root, au.builder} }
@@ -98,11 +105,11 @@ func NewAccounts(id *Identity, chain Chain, books Books, self roster.RelayID, pe
 	a := &Accounts{id: id, chain: chain, books: books, self: self, peers: peers, log: log, audits: map[auction.Key]*audit{}, blocks: map[auction.Hash]beacon.BidBlock{}}
 	a.verdicts.blocks = map[auction.Hash]verdict{}
 	askForetold.Handle(peers, a.answerForetold)
-	askAccount.Handle(peers, func(_ context.Context, _ roster.RelayID, asked subject) (stake.Account, error) {
+	askAccount.Handle(peers, func(_ context.Context, _ roster.RelayID, asked subject) (reading, error) {
 		for _, found := range a.find(func(au *audit) bool { return au.subject() == asked && au.account != nil }) {
-			return *found.account, nil
+			return reading{*found.account, found.partial}, nil
 		}
-		return stake.Account{}, errUnaudited
+		return reading{}, errUnaudited
 	})
 	return a
 }
@@ -128,33 +135,33 @@ func (a *Accounts) Open(opening auction.Opening) {
 func (a *Accounts) run(au *audit) {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*a.id.Network.SlotDuration)
 	defer cancel()
-	account, err := a.obtain(ctx, au.subject())
+	found, err := a.obtain(ctx, au.subject())
 	for pause := askPeersAfter / 4; err != nil && wait.For(ctx, pause); pause *= 2 {
-		account, err = a.obtain(ctx, au.subject())
+		found, err = a.obtain(ctx, au.subject())
 	}
 	if err != nil {
 		close(au.done)
 		a.log.Warn("could not read the stake's debts", "slot", au.key.Slot, "error", err)
 		return
 	}
-	a.finish(au, account)
+	a.finish(au, found)
 	if policy, agreed := a.id.Policy(au.key.Slot); !agreed || !au.isOf(policy) {
 		return // another builder's misses and takings must stay out of the book
 	}
-	if err := a.books.Record(ctx, account.Book); err != nil {
+	if err := a.books.Record(ctx, found.Account.Book); err != nil {
 		a.log.Warn("could not store the stake's book, and will try again next slot", "error", err)
 	}
 }
 
-func (a *Accounts) finish(au *audit, account stake.Account) {
+func (a *Accounts) finish(au *audit, found reading) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if au.account = &account; a.latest == nil || a.latest.key.Slot <= au.key.Slot {
+	if au.account, au.partial = &found.Account, found.Partial; a.latest == nil || a.latest.key.Slot <= au.key.Slot {
 		a.latest = au
 	}
 	close(au.done)
 	spare := 2 * auction.Slot(a.id.Network.SlotsPerEpoch)
-	maps.DeleteFunc(a.blocks, func(_ auction.Hash, b beacon.BidBlock) bool { return b.Slot+spare < account.Settled })
+	maps.DeleteFunc(a.blocks, func(_ auction.Hash, b beacon.BidBlock) bool { return b.Slot+spare < found.Account.Settled })
 }
 
 // Follow makes the auction that is served the newest. One whose parent comes back is not opened again.
@@ -169,11 +176,11 @@ func (a *Accounts) Follow(served func(auction.Key) bool) {
 }
 
 // obtain asks the relay's own nodes, and then some voters.
-func (a *Accounts) obtain(ctx context.Context, of subject) (stake.Account, error) {
+func (a *Accounts) obtain(ctx context.Context, of subject) (reading, error) {
 	voters := slices.DeleteFunc(slices.Clone(a.books.Roster().AllVoters()), func(id roster.RelayID) bool { return id == a.self })
 	rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
 	asked := append([]roster.RelayID{a.self}, voters[:min(len(voters), peersAsked)]...)
-	return hedge.First(ctx, asked, askPeersAfter, func(ctx context.Context, id roster.RelayID) (stake.Account, error) {
+	return hedge.First(ctx, asked, askPeersAfter, func(ctx context.Context, id roster.RelayID) (reading, error) {
 		if id == a.self {
 			return a.read(ctx, of)
 		}
@@ -184,7 +191,7 @@ func (a *Accounts) obtain(ctx context.Context, of subject) (stake.Account, error
 }
 
 // read gives an empty account if the branch has no builder with the network's key.
-func (a *Accounts) read(ctx context.Context, of subject) (none stake.Account, err error) {
+func (a *Accounts) read(ctx context.Context, of subject) (none reading, err error) {
 	network := a.id.Network
 	tip, err := a.block(ctx, of.Root)
 	if err != nil || !network.InGloas(tip.Slot) {
@@ -203,7 +210,9 @@ func (a *Accounts) read(ctx context.Context, of subject) (none stake.Account, er
 	builder.Since = max(builder.Began, auction.Slot(entry.Epoch)*epoch)
 	book := a.books.Book()
 	a.verdicts.forget(book.Audited)
-	return stake.Audit(book, builder, of.Root, epoch, func(root auction.Hash) (stake.Block, error) {
+	var child stake.Block // an audit reads from the tip back
+	unsure := false
+	account, err := stake.Audit(book, builder, of.Root, epoch, func(root auction.Hash) (stake.Block, error) {
 		b, err := a.block(ctx, root)
 		if err != nil || b.Slot <= book.Audited {
 			return b.Block, err
@@ -211,9 +220,12 @@ func (a *Accounts) read(ctx context.Context, of subject) (none stake.Account, er
 		b.Former = b.Builder != builder.Index && (a.id.wasAgreed(b.Block) || b.Value > 0 && a.Sales.HasSold(b.AsSold()))
 		if b.Value > 0 && (b.Builder == builder.Index || b.Former) {
 			b.Sale = a.verdicts.on(b.AsSold(), tip.Slot, a.Sales)
+			unsure = unsure || b.Sale == stake.Unknown && child.BuiltOn == b.Payload
 		}
+		child = b.Block
 		return b.Block, nil
 	})
+	return reading{account, unsure || account.Unread > 0}, err
 }
 
 func (a *Accounts) block(ctx context.Context, root auction.Hash) (b beacon.BidBlock, err error) {
@@ -261,12 +273,12 @@ func (a *Accounts) await(key auction.Key, patience time.Duration) *stake.Account
 	return au.account
 }
 
-// newest returns the account of the latest auction that has one, or nil.
-func (a *Accounts) newest() *stake.Account {
+// newest returns the account of the latest auction that has one, or nil, and whether its takings are partial.
+func (a *Accounts) newest() (_ *stake.Account, partial bool) {
 	a.mu.RLock()
 	defer a.mu.RUnlock()
 	if a.latest == nil {
-		return nil
+		return nil, false
 	}
-	return a.latest.account
+	return a.latest.account, a.latest.partial
 }

@@ -190,7 +190,7 @@ func (t *Treasury) Terms(slot auction.Slot, proposer auction.PublicKey) *eth.Pay
 
 // Resume accepts the missed payloads that this relay knows of, for every relay.
 func (t *Treasury) Resume(ctx context.Context) (Stake, error) {
-	account := t.newest()
+	account, _ := t.newest()
 	if t.isUnagreed(t.id.onSale()) {
 		return Stake{}, errors.New("the relays have yet to agree on the stake's settings: see `tollgate status`")
 	} else if account == nil {
@@ -214,6 +214,8 @@ type Stake struct {
 	Owed    eth.Gwei `json:"owed_gwei"`
 	Free    eth.Gwei `json:"free_gwei"`
 	Takings eth.Gwei `json:"takings_gwei"`
+	// Partial is set if the takings may be more, since this relay has yet to learn which blocks the relays sold.
+	Partial bool `json:"takings_partial,omitzero"`
 	// Pace is what a slot has lately cost. Runway is how many more can have a bid of MaxBid, and is nil while none costs anything.
 	Pace   eth.Gwei      `json:"pace_gwei"`
 	Runway *auction.Slot `json:"runway_slots,omitempty"`
@@ -232,12 +234,14 @@ func (t *Treasury) Status() Stake { return t.statusIn(t.id.onSale()) }
 
 func (t *Treasury) statusIn(slot auction.Slot) (s Stake) {
 	var account stake.Account
-	if newest := t.newest(); newest != nil {
+	newest, partial := t.newest()
+	if newest != nil {
 		account, s.Read = *newest, newest.Balance > 0
 	}
 	book := t.books.Book().Merge(account.Book)
 	_, s.MaxBid = t.id.stake(slot)
-	s.Balance, s.Owed, s.Free, s.Takings = account.Balance, account.Owed, account.Free(), account.Takings
+	s.Balance, s.Owed, s.Free, s.Takings = account.Balance, account.Owed, account.Free(), max(account.Takings, book.Takings)
+	s.Partial = s.Read && (partial || account.Takings < book.Takings) // the audit may have begun with an empty book
 	if slots, ends := account.Runway(s.MaxBid); ends && s.Read && s.MaxBid > 0 {
 		s.Pace, s.Runway = account.Pace, &slots
 	}

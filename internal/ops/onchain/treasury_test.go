@@ -145,6 +145,40 @@ func TestTakingsLeaveOutABlockThatTheRelaysDidNotSell(t *testing.T) {
 	}, 10*time.Second, 50*time.Millisecond)
 }
 
+// A relay with a new disk audits its first auction before its rows and its book have been refilled.
+func TestTakingsThatMayBeTooLowAreCalledPartial(t *testing.T) {
+	chain := branch{0: {}}
+	for slot := auction.Slot(1); slot <= 4; slot++ {
+		chain[slot] = stake.Block{Slot: slot, Parent: named(slot - 1), BuiltOn: named(slot - 1), Payload: named(slot), Builder: 3, Value: 16 >> slot}
+	}
+	for name, c := range map[string]struct {
+		rows    []auction.Slot
+		book    stake.Book
+		takings eth.Gwei
+		partial bool
+	}{
+		"no rows":                 {partial: true},
+		"a row is missing":        {rows: []auction.Slot{1, 3}, takings: 8 + 2, partial: true},
+		"only the tip has no row": {rows: []auction.Slot{1, 2, 3}, takings: 8 + 4 + 2},
+		"the book comes too late": {rows: []auction.Slot{1, 2, 3}, book: stake.Book{Audited: 1, Takings: 50}, takings: 50, partial: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			relays := startRelays(t, chain, nil, nil)
+			relays[0].Sales = &sales{here: c.rows}
+			for _, r := range relays[:2] { // the second has no beacon node, and asks the first
+				r.id.Network.GenesisTime = time.Now().Add(-2 * time.Minute)
+				r.on(4)
+				require.Eventually(t, func() bool { return r.Status().Read }, 10*time.Second, 10*time.Millisecond)
+			}
+			for _, r := range relays[:2] {
+				require.NoError(t, r.books.Record(t.Context(), c.book))
+				s := r.Status()
+				require.Equal(t, []any{c.takings, c.partial}, []any{s.Takings, s.Partial})
+			}
+		})
+	}
+}
+
 // A thief's proposer is paid whether or not a payload comes.
 func TestAMissedPayloadIsAStrayOnlyIfNoRelayHadItsBid(t *testing.T) {
 	chain := branch{0: {}}

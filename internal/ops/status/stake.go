@@ -52,6 +52,9 @@ func DescribeStake(s onchain.Stake) string {
 	}
 	line := fmt.Sprintf("%s ETH, of which %s is owed and %s is free. Blocks have paid the wallet %s ETH",
 		config.InEther(s.Balance), config.InEther(s.Owed), config.InEther(s.Free), config.InEther(s.Takings))
+	if s.Partial {
+		line += " or more, as this relay has yet to count them all"
+	}
 	if s.Runway != nil && s.Pace > 0 {
 		line += fmt.Sprintf(". At %s ETH a slot it lasts %d slots", config.InEther(s.Pace), *s.Runway)
 	}
