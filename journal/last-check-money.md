@@ -24,14 +24,17 @@ A bound on the forecast was the other fix for the first: no block can finalize i
 | A kill, a wipe, a reorg, a withheld payload, a missed slot, a dead simulator, a refill and a theft | 10 debts, the wallet and the stake matched the tester's sum of the chain's record to the wei, at the wiped voter too. The theft was named, and the refill was not |
 | Gifts of 7 wei and 0.1 ETH, with one simulator dead | Each was named in its slot |
 | A refill, then a removal and a move, with replacing builders and falling bids | 15 of 15 slots with bids sold, and the audit called each `best` |
-| `expel`, seed 2793620046 | 10 of 10 slots sold |
+| `expel`, seeds 2793620046 before the fixes, and 3234911403 and 18582676 after | 10 of 10 slots sold in each. The last shared two cores with two other networks, and refused 4 requests with no known cause in the slot of the kill. That was not traced |
+| A running network approves its builder before the fork | The first active slot sold, with no restart |
+| The run with faults again, after the fixes | 11 debts matched to the wei |
+| `BenchmarkAYearsStatement`, on 16 shared cores at low priority | 36 to 38 s in each of four forms, one run each. The whole command had not ended after ten minutes, and was stopped |
 
 ## Left
 
-- **A roster's `index` is believed until a node answers.** With it set for a pending builder, a relay that restarted while its node refused the look-up served 14 headers. The manual now says when to leave it out.
+- **A roster's `index` is believed until a node answers.** With it set for a pending builder, a relay that restarted while its node refused the look-up served 14 headers, in both of two runs. The manual now says when to leave it out.
 - Bids get 200 while the builder is pending, though none is served.
 - The runway starts too long. In the fifth slot of sales the pace was 0.23 ETH, and those slots had cost 0.44 each.
 - As a move takes over, `status` reports `settings_differ` because of the removed relay.
 - Messages call the folder `builder_keys`, which is its setting. The folder is `builder-keys`.
 - By reading only: a gift in a refill's block that exceeds its gas is named as a loss of the rest. And a node that calls a pending builder active is believed, as it is about the balance.
-- Not tried: Grafana, a year's statement, and any real client.
+- Not tried: Grafana, and any real client.
