@@ -92,9 +92,11 @@ func requireNoFounding(t *testing.T, harm func(votersFolder string)) {
 	time.Sleep(3 * n.eth.SlotDuration)
 	require.Equal(t, http.StatusServiceUnavailable, n.call(t, usEast, "/relay/v1/data/bidtraces/builder_blocks_received?slot=1", jsonType, nil).status)
 
+	const refusal = "us-east-2 may have the last copies"
+	n.mayExitWith = refusal // the other voters hear the follower too, and may be the first to stop
 	require.NoError(t, startFollower())
 	require.Error(t, voter.Wait())
-	assert.Contains(t, log.String(), "us-east-2 may have the last copies")
+	assert.Contains(t, log.String(), refusal)
 }
 
 // demoteAtAFounding stops every relay, and writes a new network's roster in which the follower is the one that voted last.

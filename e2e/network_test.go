@@ -57,6 +57,8 @@ type network struct {
 	transport http.RoundTripper
 	// laterFork is named in requests, once the chain has left its first.
 	laterFork string
+	// mayExitWith is the only reason for which a relay may end by itself.
+	mayExitWith string
 }
 
 // startNetwork starts five relays on a quiet chain. Overrides are as for --set.
@@ -109,11 +111,16 @@ func layOut(t testing.TB, s *scenario.Scenario, simulator string) *network {
 		Simulator: simulator,
 	})
 	require.NoError(t, err)
+	n := &network{Devnet: d}
 	t.Cleanup(func() {
-		assert.NoError(t, d.Close())
+		if err := d.Close(); err != nil && n.mayExitWith != "" {
+			assert.ErrorContains(t, err, n.mayExitWith)
+		} else {
+			assert.NoError(t, err)
+		}
 		showLogsOnFailure(t, d.Dir)
 	})
-	return &network{Devnet: d}
+	return n
 }
 
 func showLogsOnFailure(t testing.TB, dir string) {

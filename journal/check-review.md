@@ -1242,3 +1242,8 @@ No check of P8 changed, and no seed.
 
 - `TestAPendingBuilderSellsOnlyOnAParentThatFinalizesItsDeposit` opens its auctions at all three relays, since one alone no longer sells. Its assertions are unchanged.
 - `TestACoopCrossesTheForkWithNoRestartAndRefillsItsStake` also sets the list of addresses before its deposit.
+
+## Voters that refuse to found a network (awaits a second reader)
+
+The two tests of `requireNoFounding` watch one voter exit, saying that a follower "may have the last copies". The other two voters rightly do the same, and the harness took that for a crash if one was quicker than the test's end.
+Those two tests now allow another relay to exit with those words, from the follower's start on. Every assertion stays. `TestSeedsWithCollateral` runs the same seeds on more workers.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -300,7 +301,7 @@ func TestSeedsWithCollateral(t *testing.T) {
 	// Any change to the core changes which seeds get that far.
 	for from := uint64(0); from < 100 && counts[released] == 0; from += 10 {
 		for _, first := range []uint64{pledgingFrom + from, replacingFrom + pledgingFrom + from, pledgingFrom + 1000 + from, replacingFrom + pledgingFrom + 1000 + from} {
-			Sweep(t.Context(), first, first+10, 1, 2, func(r Result) {
+			Sweep(t.Context(), first, first+10, 1, runtime.GOMAXPROCS(0), func(r Result) {
 				assert.Empty(t, r.Violations, "seed %d", r.Seed)
 				for what, count := range r.Counts {
 					counts[what] += count
