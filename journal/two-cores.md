@@ -103,3 +103,61 @@ That eight such relays were short of CPU just after their start is inferred. The
 ## The latest count
 
 At 27ace175 `TestFaults` passed nine runs of ten on two cores, while the machine's other cores were full.
+
+## Five runs of the whole command
+
+The aim was then five passes of five within 20 minutes, on two cores of a busy machine. **Both parts are missed.**
+The runs were made at 99ed3dd2, side by side, each pinned to two cores of a 32-core VM whose load average was 45 to 230. Other work could still run on those cores. Libraries were compiled already.
+
+| Run | Whole command | `e2e` | Simulator | Failed, besides `TestACoopRehearsesItsDepositWithItsOwnKey` |
+|---|---|---|---|---|
+| Before, at 78d699c4, as three parts | 2,752 s | 1,881 s | 419 s | The Heze crossing, while a benchmark took every core. The rehearsal passed |
+| 1 | 2,318 s | 1,609 s | 367 s | `TestRealBlocksAreSoldAndPaidForAmidFaultsAndInvalidBids` |
+| 2 | 2,321 s | 1,629 s | 363 s | Nothing |
+| 3 | 2,309 s | 1,628 s | 370 s | `TestTheScenarioExpelSellsEverySlot` |
+| 4 | 2,325 s | 1,610 s | 361 s | `TestFaults` |
+| 5 | 2,489 s | 1,609 s | 505 s | Nothing |
+
+The first row also paid for a profiler and for compiling the tests, so only its `e2e` is a fair comparison.
+One earlier run, at 4066ee64, was stopped after 18 minutes. The same benchmark had failed its test of real blocks.
+
+| Failure | Cause | Outcome |
+|---|---|---|
+| The rehearsal, in all five | Relays had just learnt to sell a builder's first active slot. For that slot `status` said ready, while `doctor` failed the builder as pending | Fixed in `doctor` at 3f7541f7. The test is unchanged, and passed three of three |
+| `TestFaults`, seed 421579246 | Twelve relays refused one date during the freeze. The load was only 4 ms late, so this was the protocol: stranded bids were not finished for 30 s after cores had been full | Fixed at 42b5b6ed. The test then passed 16 of 16 on two cores, with new seeds |
+| Expel, seed 473206947 | 8 of 252 headers were refused in one slot, and the load itself was 68 ms late. That other work took the cores is inferred | Not fixed |
+| Real blocks, seed 7 | 4 of 125 headers were slow during the cut, and the links 30 ms late. One may be | Not traced |
+
+The whole command has not been run on two cores since those fixes.
+
+### Why 20 minutes is out of reach
+
+A run uses 2,290 s of CPU, which alone fills two cores for 19 minutes. And 28 tests with load or blobs each need both cores in their bursts, for 897 s of real slots in all.
+
+| Option | Gain | Outcome |
+|---|---|---|
+| Four quiet networks at once, in place of three | 160 such tests last 2,790 s, so about 230 s | Done |
+| Five at once | 140 s more | Not kept. All passed in one run, on 1.0 to 1.3 cores, but a slower host would have little to spare |
+| `t.Parallel` in eight tests whose cases were parallel already. The suite had waited for each | About 40 s on two cores, and an estimated 150 s of each `e2e` run on 32 | Done |
+| Run the simulator beside `e2e`, at idle priority | Up to 6 minutes | Not tried. It needs a script in place of `go test`, and risks the loaded tests |
+| Speed the simulator up | Its profile is flat. The largest item is the snapshot after each step, at 15% | Not done. Taking snapshots only when read would run that code in fewer states |
+
+## CI on 32 cores
+
+`.ci/run` took 2,004 s from a cold cache, and left 25 GB there.
+
+| Waste | Change | Measured |
+|---|---|---|
+| Each of 399 mutants was compiled and linked with its dependents | 392 share one build, in which a variable picks a changed copy of one function. The other seven change a constant | All were caught, in 6,620 s of CPU, of which 6,345 were the hunts |
+| Each hunt began a seed on every core, though most mutants fail one of the first few | The first 30 seeds run in turn | Not timed by itself |
+| 46 of the simulator's tests held the rest up while their cases ran, and one ran 533 seeds on one core | They run beside the others, and that one in eight parts | The package takes 8,100 s of CPU under the race detector |
+| `lab/aging` took 136 s of the last phase under the race detector, though its clock is fake | It runs beside the compilers | Not timed by itself |
+| Nine tests once failed together as the disk stalled for 13 s, probably to write the build cache back | `e2e` syncs the disks before its first test | The stall was not reproduced |
+
+Eight mutants take 4,000 s of that CPU, as they first fail at seeds from 426 to 1,490. A story for each is the next gain.
+
+The shared build is first run with no mutant, so that a fault in it cannot pass for a catch. That found `TestASlotWithVeryManyBidsCanBeListed` timing out on a starved machine, which had "caught" three mutants.
+It now has a fake clock, and other tests catch those three. The ledger's tests are left out of that control, since most still go by the real clock.
+
+A run of `e2e` with `-race-relays` on 12 cores took 844 s at 69b3c1a5, and one test failed. `TestNoNetworkIsFoundedAgainOverAFollowerThatVotedLast` waits for one voter to exit, and another rightly did so first.
+The test [now allows for that](check-review.md). These parts add up to an estimated 24 minutes for `.ci/run`, which was not timed whole.
