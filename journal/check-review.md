@@ -1238,12 +1238,28 @@ No check of P8 changed, and no seed.
 
 **Second reading (a model): as strict.** The reservation's bytes are those that 78d699c4 wrote. The wait comes before the script, whose steps and demands are the same. No other test changed up to 69b3c1a5.
 
-## A second region's forecast (awaits a second reader)
+## A second region's forecast (read below)
 
 - `TestAPendingBuilderSellsOnlyOnAParentThatFinalizesItsDeposit` opens its auctions at all three relays, since one alone no longer sells. Its assertions are unchanged.
 - `TestACoopCrossesTheForkWithNoRestartAndRefillsItsStake` also sets the list of addresses before its deposit.
 
-## Voters that refuse to found a network (awaits a second reader)
+## Voters that refuse to found a network (read below)
 
 The two tests of `requireNoFounding` watch one voter exit, saying that a follower "may have the last copies". The other two voters rightly do the same, and the harness took that for a crash if one was quicker than the test's end.
 Those two tests now allow another relay to exit with those words, from the follower's start on. Every assertion stays. `TestSeedsWithCollateral` runs the same seeds on more workers.
+
+## Second reading of the last changes
+
+The reader was a model that wrote none of these. It read every change to a test since 69b3c1a5, and the four restorations of 1503aa89.
+
+| Change | Verdict |
+|---|---|
+| A pending builder's auctions open at three relays | As strict. It still fails, 5 times of 5, if the relay ignores the finalized epoch, the parent's epoch or a node's error. The new test beside it fails if no second region is asked |
+| The list of addresses before the deposit | Stricter. It adds a command that must succeed |
+| Voters that refuse to found a network | **A little looser, by need.** The old rule convicted a right exit. A devnet reports only its first exit, so another relay's crash after an allowed one now goes unseen in those two tests |
+| `TestSeedsWithCollateral` on more workers | As strict: the same seeds and demands |
+| New tests of pacing, pledges that are underway, the books, takings and G9, and five new mutants | They only add. `Once` has a wider comment, and no old use of it changed |
+| Restored: `replacing-crowd` | Its scenario and its bids are those of 78d699c4. A test demands that it has no firm bid |
+| Restored: the unknown fork's problem | Stricter than the line that it replaces |
+| Restored: a relay that missed a refused lowering | The script from before 231dfdca, which now also fails if it asks nothing |
+| Restored: a roster's last slots | The old test's fault and demand, and the bid must now have expired. It adds a refill, but also passes without that |

@@ -55,7 +55,7 @@ A bid is read back once for each relay that acknowledged it. Of the 623 sales, 6
 | [A served bid is missing from the received bids](bugs/t15-unlisted-winner.md) | The data API's list | Open, as T15 |
 | A follower takes the wrong clock of a voter that has just restarted. For about 300 ms it gives a false `too_late` or `auction_closed`: 10 answers in two runs. In a third, a voter did so twice as its own clock stepped | Nothing in the exact conditions, which excuse a wrong clock for a second after a restart | [Fixed for followers](bugs/follower-takes-a-guess.md) |
 
-Four early runs failed for faults of the new checker, whose rules were then corrected. Nobody else has read these three corrections.
+Four early runs failed for faults of the new checker, whose rules were then corrected. [A second tester](last-check.md) has read these three corrections.
 
 - A stream's bid with both a sequence and the standby flag is `malformed`, as the format says. Its message misleads, since it blames the trace's length.
 - A block with a spoilt transaction may get `wrong_attributes` or `unknown_parent`, since its hash fits no root.

@@ -1,4 +1,4 @@
-# A failed bid was served after its builder was told (fixed)
+# A failed bid was served after its builder was told (fixed but for one case)
 
 **Found by** a tester (a model), on [running relays](../last-check-bid-path.md) at 78d699c4. It broke P9's 400 ms. No loss went beyond the collateral.
 
@@ -21,6 +21,13 @@ Every relay then served the bid, for dates up to 1.2 s after that answer.
 
 **The price.** Such a failure is answered a round trip later, in about 130 ms where it took 15. Like any withdrawal of a pledge, it ends the builder's other firm pledges on that parent until they pass, or its earlier replaceable bids.
 
-**What is left.** A relay that has yet to hear of a builder's first or raised collateral still answers at once. That needs the bid to fail within a link's time of that command, and was not tried.
+**What is left.** A relay that has yet to hear of a builder's first or raised collateral still answers at once. That still breaks P9, as [a later tester](../last-check.md) showed on running relays at c0213ff8.
+
+| When the twins left | Trials that broke P9 |
+|---|---|
+| While the command ran, and only the pledging relay had its news | 7 of 7, for dates up to 1.17 s after the answer |
+| After it returned, as a cut that had kept its news from the other relay ended | 1 of 1, and 0 of 3 from 150 ms later |
+| After it returned, as a pause of the other relay ended | 0 of 4 |
+| After it returned, with no fault (the control) | 0 of 4 |
 
 **Tests.** `TestAFailedBidIsWithdrawnThoughOnlyAnotherRelayPledgedIt`, and `TestAFailureOfABidThatWasNotSecuredPutsNoCollateralOnHold` for what must not change.
