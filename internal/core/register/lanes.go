@@ -80,6 +80,10 @@ func (ls Lanes) Merge(step Step) (_ Lanes, changed bool) {
 	// A cut that a ceiling makes is due when that was, which may be before the later steps that came ahead of it.
 	if step.Bid.IsCut() && !slices.ContainsFunc(lane.tops, func(s Step) bool { return compare(s, step) >= 0 && s.Deadline <= step.Deadline }) {
 		lane.tops, changed = append(lane.tops, step), true
+		// One that covers it answers for it, as if it had come second. Its own stamp is no help if clocks have been put back.
+		if at := slices.IndexFunc(lane.steps, func(held Step) bool { return held.covers(step) }); at >= 0 {
+			lane.steps[at].Deadline = min(lane.steps[at].Deadline, step.Deadline)
+		}
 	}
 	if step.Batched && (lane.batched == nil || step.Bid.CompareInLane(lane.batched) > 0) {
 		lane.batched = step.Bid

@@ -78,3 +78,19 @@ func TestALoweredBidMakesWayButLeavesNoGap(t *testing.T) {
 	require.Equal(t, []*auction.Bid{older, lowered, lowered, next, next, lowered}, winners(4, 0, 5))
 	require.Equal(t, []*auction.Bid{older, lowered, lowered, lowered, next, lowered}, winners(4))
 }
+
+// A ceiling makes its cut only when the bid comes. Clocks that were put back can by then have stamped a later step earlier.
+func TestACutIsDueAtItsDeadlineThoughALaterStepCameFirst(t *testing.T) {
+	key, builder := auction.Key{Slot: 1, Attributes: auction.Hash{1}}, auction.PublicKey{1}
+	ended := register.Step{Bid: &auction.Bid{ID: auction.Hash{1}, Key: key, Rank: auction.Rank{Value: auction.Wei(9), Builder: builder}, Sequence: 1}, VisibleAt: 10, Deadline: 100}
+	cut := register.Step{Bid: auction.Cut(key, builder, 2), VisibleAt: 30, Deadline: 50}
+	later := register.Step{Bid: auction.Cut(key, builder, 3), VisibleAt: 20, Deadline: 100}
+	for _, order := range [][]register.Step{{ended, cut, later}, {later, ended, cut}} {
+		var lanes register.Lanes
+		for _, step := range order {
+			lanes, _ = lanes.Merge(step)
+		}
+		require.Same(t, ended.Bid, lanes.Winner(key, &register.Register{}, 15, 49))
+		require.Nil(t, lanes.Winner(key, &register.Register{}, 15, 50))
+	}
+}
