@@ -194,7 +194,7 @@ P1 to P4 and P6 held, and all 727 bids that were asked for were read back. **P5'
 
 ## The figures of record on one machine
 
-These are all the runs behind [the manual's table](../docs/performance.md#this-release), on four fresh 32-core VMs, with no warm-up. Seeds 7500 to 7503 played 2b5217b5, 7510 to 7512 a40e732c, and the rest 466f33d1. The last nine rows had a VM of their own.
+[Later runs](#the-final-figures-on-one-machine) replace most of these. They ran on four fresh 32-core VMs, with no warm-up. Seeds 7500 to 7503 played 2b5217b5, 7510 to 7512 a40e732c, and the rest 466f33d1. The last nine rows had a VM of their own.
 Each build ran under its own devnet. v0.6.1's lacks far twins, the strong builder and the jumping scenario, so `experiments/workloads/lab-for-b5f9d0b1.patch` gave it those. The patch changes only the lab.
 
 `mixed` had `network.interface_mbit=500`, and `osprey-full` had `traffic.burst_rate=1000.0`. A simulator is `osprey` with `relay.simulator_delay=90ms`, and collateral adds `traffic.collateral_eth=1`.
@@ -265,3 +265,82 @@ The load falls behind too, which suggests that the whole machine stalls. The cau
 | Valid | 16 | 54 to 60 | 19 to 24 | 67 to 93 |
 | Visible | 137 to 143 | 194 to 196 | 151 to 162 | 213 to 248 |
 | Saved | 150 to 151 | 213 to 226 | 152 to 171 | 228 to 275 |
+
+## The final figures on one machine
+
+These are all the runs behind [the manual's table](../docs/performance.md#this-release). c0213ff8 ran alternately with v0.6.1, which went first, on fresh 32-core VMs with no warm-up. The flags and v0.6.1's lab patch are those of the last section. No run is left out.
+
+In a pair, the older build is second. "Waited" is the time for which the VM's cores waited for their host. A star marks one that covers two workloads in a row.
+
+| Workload | Seed | p50 / p99 | v0.6.1 | getHeader p99 | MB a slot | Launches | A voter's CPU, ms | Memory, MB | The load was late, p99 | Waited, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `osprey` | 7700 | 182 / 271 | 215 / 320 | 63; 111 | 622; 562 | 226; 323 | 2,549; 3,193 | 405; 435 | 2; 4 | 0.8; 2.8 |
+| `osprey` | 7701 | 161 / 203 | 186 / 254 | 18; 82 | 622; 596 | 244; 362 | 2,289; 2,827 | 442; 423 | 1; 2 | 0.4; 0.9 |
+| `osprey` | 7702 | 165 / 215 | 195 / 259 | 23; 85 | 621; 623 | 251; 370 | 2,301; 2,877 | 432; 429 | 2; 1 | 0.7; 0.5 |
+| A simulator | 7700 | 272 / 550, void | 238 / 338 | 222; 100 | 706; 714 | 229; 323 | 2,932; 3,685 | 456; 437 | 93; 3 | 15.0; 15.7* |
+| A simulator | 7701 | 259 / 334 | 227 / 307 | 31; 99 | 808; 704 | 247; 343 | 2,794; 3,303 | 451; 438 | 3; 2 | 0.7; 1.3* |
+| A simulator | 7702 | 272 / 343 | 233 / 302 | 26; 95 | 790; 652 | 247; 353 | 3,018; 3,602 | 453; 439 | 3; 2 | 16.8; 50.4* |
+| And collateral | 7700 | 240 / 650, void | 213 / 335 | 196; 105 | 774; 744 | 237; 320 | 2,956; 3,923 | 447; 436 | 40; 3 | 15.0; 15.7* |
+| And collateral | 7701 | 219 / 419 | 208 / 296 | 127; 100 | 777; 763 | 254; 349 | 2,833; 3,693 | 450; 437 | 7; 3 | 0.7; 1.3* |
+| And collateral | 7702 | 226 / 550, void | 220 / 347 | 160; 100 | 810; 703 | 262; 352 | 3,064; 3,922 | 455; 437 | 23; 4 | 16.8; 50.4* |
+| `osprey-full` | 7700 | 205 / 593 | 223 / 336 | 190; 83 | 1,150; 973 | 222; 308 | 3,154; 3,557 | 465; 451 | 3; 1 | 1.3; 4.0 |
+| `osprey-full` | 7701 | 195 / 460 | 218 / 322 | 127; 103 | 1,143; 1,041 | 230; 321 | 2,894; 3,534 | 465; 451 | 3; 2 | 0.4; 0.9 |
+| `osprey-full` | 7702 | 196 / 366 | 228 / 343 | 51; 86 | 1,137; 924 | 229; 293 | 2,938; 3,428 | 463; 452 | 3; 2 | 0.5; 1.5 |
+
+No run had a violation, and every slot sold. One header was refused, with a simulator at seed 7700.
+The kernel's count of stolen time splits the starred waits. On the three seeds it was 13, 0 and 14 s with a simulator, and 1, 0 and 2 s with collateral. For v0.6.1 it was 7, 0 and 8, and 8, 0 and 41. **So both void runs with collateral had a calm host.**
+
+[Sharing the queue](shared-queues.md) did not cure collateral or `osprey-full`. Collateral no longer broke P5's 200 ms, but three runs cannot show that it never will. The version that was timed there shared the queue always, and had better figures on other seeds and machines. The two were not alternated.
+
+### Against the first build
+
+`kestrel` ran on a VM of its own, whose host was starved at first. Each build ran under its own devnet.
+
+| Seed | p50 / p99 | b7f3b4f | getHeader p99 | MB a slot | Launches | A voter's CPU, ms | Memory, MB | The load was late, p99 | Waited, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 7710 | 164 / 228 | 230 / 2,537 | 72; 12,000 | 302; 1,398 | 231; 208 | 1,962; 2,201 | 236; 228 | 9; 172 | 58.4; 255.6 |
+| 7711 | 138 / 209 | 185 / 264 | 21; 27 | 321; 188 | 238; 230 | 1,879; 1,569 | 241; 201 | 3; 5 | 4.6; 54.0 |
+| 7712 | 136 / 171 | 178 / 286 | 18; 19 | 304; 203 | 250; 234 | 1,784; 1,537 | 234; 187 | 3; 2 | 2.9; 8.0 |
+
+b7f3b4f's first run had 7 violations: six late deliveries, and late headers. The others had none. Only the last pair is fair, and there a bid is 42 ms sooner at the median and 115 at p99. That costs half as many bytes again between regions, and 16% more of a voter's CPU.
+
+### From the limit to what was measured
+
+One run of c0213ff8 played three slots of `osprey` with debug logs, on seed 7703 and the VM that had just played `kestrel`. It waited 7.5 s for its host and had no violation. The logs show the whole path of all 1,108 best bids.
+It took 172 / 229 / 269 at p50 / p90 / p99, where the limit is 91 / 112 / 149. That is like the slowest of the three runs above, so its tail is a bad day's.
+
+| Stage, ms | Typical | Slowest 1% | What it is |
+|---|---|---|---|
+| Until the carrier is due | 14 | 36 | Most best bids are never launched, and wait for a better one. There were 35 launches a second, of which 29 led |
+| Until its grant | 7 | 17 | The rest of the gap between launches |
+| Made, coded and uploaded | 19 | 46 | The builder's work and the entry relay's, on shared cores |
+| Validation | 4 | 13 | |
+| Copies, less the link | 15 | 21 | Sending, forwarding and reading. A launch is synced about 18 times |
+| The holder's check and sync | 6 | 16 | All voters share one disk, which was busy 47% of the time |
+| Receipts, the date's margin, timers and the probe | 21 | 17 | The logs do not split this |
+| **All but the links** | **86** | **166** | |
+| Links | 85 | 109 | |
+| **The whole** | **172** | **275** | Rounded by itself |
+| The limit, at p50 and p99 | 91 | 149 | |
+| **Above the limit** | **81** | **126** | |
+
+**At the median, 21 ms is pacing, 44 is one launch's work, and 21 comes after the sync.** The limit allows 6 for all of that, beyond these links.
+
+**In the tail, 53 is pacing, 96 is work, and 17 comes after the sync.** Those bids' links are 40 ms shorter than the limit's p99, since 98% of the slowest tenth were carried from us-east, the best-placed region.
+So the tail is not distance. The work takes twice as long there, and pacing widens the gap when launches are late. In the bursts the cores were 70% busy, and some thread waited for one 54% of the time.
+No relay stands out: half showed the slowest bids at 248, nine in ten at 269, and the last at 275.
+
+### What stops each target
+
+The first three rows follow from that run. The others are read from the runs' reports, and were not traced.
+
+| Target | Measured | What stops it |
+|---|---|---|
+| `osprey`, p50 150 | 161 to 182 | No one stage. The largest beyond the links are 21, 19, 15 and 14 |
+| p99 200 | 203 to 271 | Moments in the burst when a launch's work doubles on shared cores. [Separate machines](last-machines.md) did not do better |
+| 300 MB between regions | 622 | A slot has about 240 launches, and each sends 2.6 MB. Only fewer launches or fewer regions would halve that, at a cost in time or in tolerance of faults |
+| A voter's CPU, 1.4 s | 2.3 to 2.5 | There are a third fewer launches than in v0.6.1, but only a fifth less CPU |
+| getHeader, 25 | 18, 23, 63 | The miss is the run whose bids were slow too. A dated request waits for bids that are stored late |
+| A simulator adds 45 | 128, 131, and 279 when void | Bids are valid after about 115 ms and visible after 230, where v0.6.1's are visible after 200. The limit itself rises by 32 |
+| Collateral adds 10 | 216, and 335 and 379 when void | The median bid is visible after 155 ms, close to `osprey`'s 140, so the loss is the tail. [Pledges cost more CPU](shared-queues.md#why-collateral-still-adds-more-than-10-ms), but v0.6.1 uses more still and has no such tail |
+| `osprey-full`, 260 | 366 to 593 | Grants, uploads and validation have tails within 25 ms of v0.6.1's, so the loss comes after them. Also 10 to 23% more bytes cross between regions |
