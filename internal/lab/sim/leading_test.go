@@ -19,10 +19,13 @@ func TestNoTopBidIsShownBeforeADatedRequestWouldGetIt(t *testing.T) {
 	type run struct {
 		sky  weather
 		seed uint64
+		// over is how many top bids must be shown, for the run to have tested anything.
+		over int
 	}
-	runs := map[string]run{"on time": {}}
+	runs := map[string]run{"on time": {over: 200}}
 	for seed := range uint64(8) { // in some, no news is late enough
-		runs[fmt.Sprint("late ", seed)] = run{weather{delay: 0.7, longestDelay: 150 * ms, kinds: late}, seed}
+		runs[fmt.Sprint("late ", seed)] = run{weather{delay: 0.7, longestDelay: 150 * ms, kinds: late}, seed, 200}
+		runs[fmt.Sprint("later ", seed)] = run{weather{delay: 1, longestDelay: 170 * ms, kinds: late}, seed, 100}
 	}
 	for name, r := range runs {
 		t.Run(name, func(t *testing.T) {
@@ -42,7 +45,7 @@ func TestNoTopBidIsShownBeforeADatedRequestWouldGetIt(t *testing.T) {
 			}
 			s.bidInTurn(key, 10_000, 25*ms, 700*ms)
 			s.runFor(1900 * ms)
-			require.Greater(t, shown, 200)
+			require.Greater(t, shown, r.over)
 			if early > 0 {
 				s.violate(Agreed, "%d of %d top bids were shown before a proposer would get them", early, shown)
 			}
