@@ -1263,3 +1263,7 @@ The reader was a model that wrote none of these. It read every change to a test 
 | Restored: the unknown fork's problem | Stricter than the line that it replaces |
 | Restored: a relay that missed a refused lowering | The script from before 231dfdca, which now also fails if it asks nothing |
 | Restored: a roster's last slots | The old test's fault and demand, and the bid must now have expired. It adds a refill, but also passes without that |
+
+## Later news for early top bids (awaits a second reader)
+
+`TestNoTopBidIsShownBeforeADatedRequestWouldGetIt` gains eight cases, since its mutant survived. The old cases and their limits are unchanged. Still later news [fails](bugs/early-top-bids.md), and was left out.
