@@ -286,9 +286,21 @@ In a pair, the older build is second. "Waited" is the time for which the VM's co
 | `osprey-full` | 7700 | 205 / 593 | 223 / 336 | 190; 83 | 1,150; 973 | 222; 308 | 3,154; 3,557 | 465; 451 | 3; 1 | 1.3; 4.0 |
 | `osprey-full` | 7701 | 195 / 460 | 218 / 322 | 127; 103 | 1,143; 1,041 | 230; 321 | 2,894; 3,534 | 465; 451 | 3; 2 | 0.4; 0.9 |
 | `osprey-full` | 7702 | 196 / 366 | 228 / 343 | 51; 86 | 1,137; 924 | 229; 293 | 2,938; 3,428 | 463; 452 | 3; 2 | 0.5; 1.5 |
+| `osprey-outages` | 7720 | 211 / 566 | 216 / 342 | 180; 192 | 633; 655 | 226; 335 | 2,730; 3,508 | 408; 423 | 5; 3 | 79.2; 10.4 |
+| `osprey-outages` | 7721 | 169 / 273 | 200 / 301 | 55; 142 | 700; 682 | 236; 352 | 2,307; 3,088 | 414; 418 | 1; 2 | 0.5; 4.8 |
+| `osprey-outages` | 7722 | 177 / 271 | 205 / 315 | 70; 144 | 730; 648 | 294; 358 | 2,392; 3,000 | 441; 407 | 2; 2 | 0.9; 4.9 |
+| `osprey-pool` | 7720 | 157 / 233 | 191 / 259 | 19; 98 | 465; 436 | 254; 390 | 2,220; 2,794 | 353; 355 | 2; 3 | 1.7; 1.9 |
+| `osprey-pool` | 7721 | 152 / 190 | 187 / 230 | 18; 95 | 443; 468 | 243; 396 | 2,200; 2,766 | 325; 359 | 2; 2 | 0.8; 0.6 |
+| `osprey-pool` | 7722 | 149 / 184 | 187 / 240 | 17; 92 | 455; 463 | 266; 442 | 2,166; 2,780 | 365; 388 | 1; 2 | 0.4; 0.5 |
+| `kestrel` | 7720 | 141 / 200 | 172 / 254 | 22; 92 | 312; 313 | 250; 268 | 1,915; 2,023 | 244; 228 | 3; 4 | 15.0; 4.6* |
+| `kestrel` | 7721 | 138 / 170 | 163 / 203 | 19; 88 | 305; 311 | 244; 264 | 1,733; 1,946 | 240; 213 | 2; 3 | 2.6; 0.8* |
+| `kestrel` | 7722 | 137 / 173 | 164 / 200 | 19; 95 | 299; 316 | 241; 272 | 1,871; 1,891 | 240; 223 | 2; 2 | 11.6; 0.9* |
+| `osprey-far-twins` | 7720 | 178 / 232 | 205 / 287 | 22; 78 | 624; 603 | 241; 244 | 2,397; 2,627 | 442; 433 | 2; 3 | 15.0; 4.6* |
+| `osprey-far-twins` | 7721 | 171 / 224 | 198 / 275 | 25; 102 | 620; 677 | 230; 262 | 2,219; 2,721 | 444; 439 | 2; 2 | 2.6; 0.8* |
+| `osprey-far-twins` | 7722 | 175 / 237 | 203 / 279 | 25; 92 | 628; 620 | 240; 258 | 2,402; 2,521 | 428; 426 | 3; 2 | 11.6; 0.9* |
 
-No run had a violation, and every slot sold. One header was refused, with a simulator at seed 7700.
-The kernel's count of stolen time splits the starred waits. On the three seeds it was 13, 0 and 14 s with a simulator, and 1, 0 and 2 s with collateral. For v0.6.1 it was 7, 0 and 8, and 8, 0 and 41. **So both void runs with collateral had a calm host.**
+No run had a violation, and every slot sold. The host was starved in `osprey-outages` at seed 7720, which was not repeated. One header was refused, with a simulator at seed 7700.
+The kernel's count of stolen time splits the starred waits. On seeds 7700 to 7702 it was 13, 0 and 14 s with a simulator, and 1, 0 and 2 s with collateral. For v0.6.1 it was 7, 0 and 8, and 8, 0 and 41. **So both void runs with collateral had a calm host.**
 
 [Sharing the queue](shared-queues.md) did not cure collateral or `osprey-full`. Collateral no longer broke P5's 200 ms, but three runs cannot show that it never will. The version that was timed there shared the queue always, and had better figures on other seeds and machines. The two were not alternated.
 
@@ -307,7 +319,7 @@ b7f3b4f's first run had 7 violations: six late deliveries, and late headers. The
 ### From the limit to what was measured
 
 One run of c0213ff8 played three slots of `osprey` with debug logs, on seed 7703 and the VM that had just played `kestrel`. It waited 7.5 s for its host and had no violation. The logs show the whole path of all 1,108 best bids.
-It took 172 / 229 / 269 at p50 / p90 / p99, where the limit is 91 / 112 / 149. That is like the slowest of the three runs above, so its tail is a bad day's.
+It took 172 / 229 / 269 at p50 / p90 / p99, where the limit is 91 / 112 / 149. That is like the slowest of the three runs of `osprey` above. The other two had a p99 that was 54 and 66 ms less.
 
 | Stage, ms | Typical | Slowest 1% | What it is |
 |---|---|---|---|
@@ -341,6 +353,10 @@ The first three rows follow from that run. The others are read from the runs' re
 | 300 MB between regions | 622 | A slot has about 240 launches, and each sends 2.6 MB. Only fewer launches or fewer regions would halve that, at a cost in time or in tolerance of faults |
 | A voter's CPU, 1.4 s | 2.3 to 2.5 | There are a third fewer launches than in v0.6.1, but only a fifth less CPU |
 | getHeader, 25 | 18, 23, 63 | The miss is the run whose bids were slow too. A dated request waits for bids that are stored late |
+| `osprey-far-twins`, 220 | 224 to 237 | The same as `osprey`, with about 10 ms more at the median for the builder's links |
+| `osprey-pool`, 175 and 150 MB | 184 to 233, and 443 to 465 MB | A pool saves 3 ms of the median upload and a quarter of the bytes. There are as many launches as in `osprey` |
+| `osprey-outages`, 240 | 271, 273, and 566 when starved | `osprey`'s own miss, and about 60 ms more in the tail when a region is lost |
+| `kestrel`, 170 | 170 to 200 | The links take 151. Two runs are within 3 ms of the target, and the third's slowest grants were 9 ms later |
 | A simulator adds 45 | 128, 131, and 279 when void | Bids are valid after about 115 ms and visible after 230, where v0.6.1's are visible after 200. The limit itself rises by 32 |
 | Collateral adds 10 | 216, and 335 and 379 when void | The median bid is visible after 155 ms, close to `osprey`'s 140, so the loss is the tail. [Pledges cost more CPU](shared-queues.md#why-collateral-still-adds-more-than-10-ms), but v0.6.1 uses more still and has no such tail |
-| `osprey-full`, 260 | 366 to 593 | Grants, uploads and validation have tails within 25 ms of v0.6.1's, so the loss comes after them. Also 10 to 23% more bytes cross between regions |
+| `osprey-full`, 260 | 366 to 593 | Grants, uploads and validation have tails within 25 ms of v0.6.1's, so most of the loss seems to come after them. Also 10 to 23% more bytes cross between regions |
