@@ -20,6 +20,7 @@ Testers (models) found these to be worse than in an earlier build. None was trac
 | Where | What |
 |---|---|
 | `osprey-full`, and `osprey` with a simulator of 90 ms, at c0213ff8 | [Four causes](shared-queues.md) were mended, yet p99 is [worse than v0.6.1's on every seed](where-the-time-goes.md#the-final-figures-on-one-machine). It is 366 to 593 ms against 322 to 343 for `osprey-full`, 334 to 550 against 302 to 338 with the simulator, and 419 to 650 against 296 to 347 with collateral too. In three of the six runs with a simulator the load fell behind, twice while other tenants took 2 s of CPU or less. It never did with v0.6.1 |
+| `osprey-jumping` and `mixed` on a busy host, at c0213ff8 | p99 was [worse than v0.6.1's](where-the-time-goes.md#the-final-figures-on-one-machine) in five pairs of six, by 15 to 269 ms |
 | Random faults on links of up to 250 ms | [Two causes](sooner-dates.md#refusals) are mended in the simulator. On running relays, no relay answered 18 of 654 rounds, and 27 of 670, where v0.6.1 left 3 of 676 and 13 of 665. No more slots went unsold. That was before dates allowed for jitter, and was not run again ([the check](independent-check-agreement.md)) |
 | Staked bids with healthy simulators | A bid took 234 ms to be everywhere at the median, where it had taken 195 ([J4](bugs/j4-slow-second-opinion.md)) |
 

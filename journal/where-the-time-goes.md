@@ -298,8 +298,14 @@ In a pair, the older build is second. "Waited" is the time for which the VM's co
 | `osprey-far-twins` | 7720 | 178 / 232 | 205 / 287 | 22; 78 | 624; 603 | 241; 244 | 2,397; 2,627 | 442; 433 | 2; 3 | 15.0; 4.6* |
 | `osprey-far-twins` | 7721 | 171 / 224 | 198 / 275 | 25; 102 | 620; 677 | 230; 262 | 2,219; 2,721 | 444; 439 | 2; 2 | 2.6; 0.8* |
 | `osprey-far-twins` | 7722 | 175 / 237 | 203 / 279 | 25; 92 | 628; 620 | 240; 258 | 2,402; 2,521 | 428; 426 | 3; 2 | 11.6; 0.9* |
+| `mixed` | 7730 | 149 / 233 | 176 / 260 | 24; 103 | 229; 197 | 194; 192 | 1,936; 2,328 | 193; 173 | 2; 3 | 115.8; 192.7 |
+| `mixed` | 7731 | 166 / 668 | 174 / 531 | 17; 82 | 457; 535 | 223; 331 | 2,397; 3,033 | 330; 322 | 2; 4 | 22.7; 59.3 |
+| `mixed` | 7732 | 131 / 280 | 144 / 236 | 22; 88 | 397; 391 | 234; 399 | 2,110; 2,571 | 237; 207 | 2; 2 | 15.4; 31.0 |
+| `osprey-jumping` | 7730 | 175 / 605 | 177 / 336 | 207; 109 | 574; 485 | 222; 334 | 2,711; 2,866 | 408; 401 | 17; 4 | 106.8; 109.6 |
+| `osprey-jumping` | 7731 | 152 / 414 | 175 / 291 | 152; 108 | 599; 535 | 224; 327 | 2,451; 2,887 | 386; 396 | 6; 3 | 49.3; 71.7 |
+| `osprey-jumping` | 7732 | 149 / 265 | 169 / 250 | 38; 82 | 590; 544 | 241; 337 | 2,355; 2,833 | 388; 400 | 6; 2 | 33.2; 20.3 |
 
-No run had a violation, and every slot sold. The host was starved in `osprey-outages` at seed 7720, which was not repeated. One header was refused, with a simulator at seed 7700.
+No run had a violation, and every slot sold. The host was starved in `osprey-outages` at seed 7720, and in nearly all runs of `mixed` and `osprey-jumping`. None of those was repeated. v0.6.1 waited longer in five of the last six pairs, so starvation does not excuse the difference. One header was refused, with a simulator at seed 7700.
 The kernel's count of stolen time splits the starred waits. On seeds 7700 to 7702 it was 13, 0 and 14 s with a simulator, and 1, 0 and 2 s with collateral. For v0.6.1 it was 7, 0 and 8, and 8, 0 and 41. **So both void runs with collateral had a calm host.**
 
 [Sharing the queue](shared-queues.md) did not cure collateral or `osprey-full`. Collateral no longer broke P5's 200 ms, but three runs cannot show that it never will. The version that was timed there shared the queue always, and had better figures on other seeds and machines. The two were not alternated.
@@ -357,6 +363,8 @@ The first three rows follow from that run. The others are read from the runs' re
 | `osprey-pool`, 175 and 150 MB | 184 to 233, and 443 to 465 MB | A pool saves 3 ms of the median upload and a quarter of the bytes. There are as many launches as in `osprey` |
 | `osprey-outages`, 240 | 271, 273, and 566 when starved | `osprey`'s own miss, and about 60 ms more in the tail when a region is lost |
 | `kestrel`, 170 | 170 to 200 | The links take 151. Two runs are within 3 ms of the target, and the third's slowest grants were 9 ms later |
+| `mixed`, 220 | 233 to 668, on a busy host | The worst run's tail is validation, which ended after 508 ms at p99 where the upload had after 196 |
+| `osprey-jumping`, no slower than v0.6.1 | 265 to 605 against 250 to 336, on a busy host | Every step's tail is later, from the grant on |
 | A simulator adds 45 | 128, 131, and 279 when void | Bids are valid after about 115 ms and visible after 230, where v0.6.1's are visible after 200. The limit itself rises by 32 |
 | Collateral adds 10 | 216, and 335 and 379 when void | The median bid is visible after 155 ms, close to `osprey`'s 140, so the loss is the tail. [Pledges cost more CPU](shared-queues.md#why-collateral-still-adds-more-than-10-ms), but v0.6.1 uses more still and has no such tail |
 | `osprey-full`, 260 | 366 to 593 | Grants, uploads and validation have tails within 25 ms of v0.6.1's, so most of the loss seems to come after them. Also 10 to 23% more bytes cross between regions |
