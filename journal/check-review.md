@@ -1267,3 +1267,10 @@ The reader was a model that wrote none of these. It read every change to a test 
 ## Later news for early top bids (awaits a second reader)
 
 `TestNoTopBidIsShownBeforeADatedRequestWouldGetIt` gains eight cases, since its mutant survived. The old cases and their limits are unchanged. Still later news [fails](bugs/early-top-bids.md), and was left out.
+
+## Two tests that failed by chance (await a second reader)
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestALeafOfAKeyThatTheChainLacksBacksNoBid` | It took its two cases from a map, and they share a signer that remembers being listed | They run in a fixed order, with the same demands |
+| `TestPowerLossWhilePacksAreSealedKeepsEveryBid` | It hung once under the race detector. Pebble's `MemFS.Link` takes a read lock twice, and a crash clone waited between the two | A link and a clone now exclude each other, here and in `TestPowerLossAtAnyWriteKeepsEveryAcknowledgedBid`. There is still a crash before every write, links among them |

@@ -202,7 +202,7 @@ func TestIzarNeedsAKeyThatTheChainHasAndThatHasLeaves(t *testing.T) {
 
 func TestALeafOfAKeyThatTheChainLacksBacksNoBid(t *testing.T) {
 	withCoop(t, func(c *coop) {
-		for status, backs := range map[string]bool{beacon.Unknown: false, beacon.Active: true} {
+		for _, status := range []string{beacon.Unknown, beacon.Active} { // in this order, since the signer remembers that it was listed
 			id := identity(eth.Izar, new(uint64(3)))
 			id.SignWith(testBuilder, c.signers[0])
 			go id.Watch(c.t.Context(), func(context.Context, auction.PublicKey) (beacon.Builder, error) {
@@ -211,7 +211,7 @@ func TestALeafOfAKeyThatTheChainLacksBacksNoBid(t *testing.T) {
 			c.until(3)
 			synctest.Wait()
 			require.True(t, c.signers[0].HasLeaf())
-			require.Equal(t, backs, id.HasLeaf(3), status)
+			require.Equal(t, status == beacon.Active, id.HasLeaf(3), status)
 		}
 	})
 }

@@ -48,7 +48,7 @@ func TestPowerLossAtAnyWriteKeepsEveryAcknowledgedBid(t *testing.T) {
 		crashes      []crash
 	)
 	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
-	s := storetest.Open(t, store.Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	s := storetest.Open(t, store.Options{FS: errorfs.Wrap(linksAlone{disk, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {

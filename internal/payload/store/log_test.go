@@ -44,12 +44,24 @@ func TestEveryBidWaitsForOneSyncAndNoReadForAny(t *testing.T) {
 	})
 }
 
+// linksAlone keeps a link apart from a crash. MemFS.Link takes its read lock twice, and hangs if CrashClone comes between.
+type linksAlone struct {
+	vfs.FS
+	crashing *sync.Mutex
+}
+
+func (fs linksAlone) Link(from, to string) error {
+	fs.crashing.Lock()
+	defer fs.crashing.Unlock()
+	return fs.FS.Link(from, to)
+}
+
 func TestPowerLossWhilePacksAreSealedKeepsEveryBid(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		var acknowledged []storetest.Block
 		crashes, disk, random := map[*vfs.MemFS][]storetest.Block{}, vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
-		files := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		files := errorfs.Wrap(linksAlone{disk, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			mu.Lock()
 			defer mu.Unlock()
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
