@@ -15,4 +15,12 @@ The ranges start at 82,000,000 in each of eight kinds. 37,400 seeds ran at 1aa76
 In the last, clocks drifted by 1% and a link lagged by 833 ms. The first run spoke 298 ms ahead where the most is 211, so its network time must have been at least 87 ms fast. P5 needs right time.
 But the comment on `hush` says that a voter's silence covers any clock, and by this seed it does not if its last word is slow to arrive.
 
+The next 11,100 ran on the final core, and seven failed. None lost a bid or served a wrong one.
+
+| Seeds | Check | Cause |
+|---|---|---|
+| 82019429, 125082021051, 125082024030, 250082019185, 250082023137 | `true-record` | A row has no value. Their traces were not read |
+| 750082019045 | `P4-delivered` | Slots of 1.2 s again. The block came to a far region 230 ms before attestations |
+| 250082021002 | `fair` | Under a flood, an unlisted builder's bid was not saved in 1.2 s, as in [S8](bugs/s8-floods.md). Its trace was not read |
+
 An earlier sweep at 78d699c4 found [a skipped last look](bugs/last-look-after-the-deadline.md) and [a backlog that blocked retries](headers-after-a-loss.md), which are fixed, and one more case of T11. No check was changed for any of these.
