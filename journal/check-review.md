@@ -1274,3 +1274,8 @@ The reader was a model that wrote none of these. It read every change to a test 
 |---|---|---|
 | `TestALeafOfAKeyThatTheChainLacksBacksNoBid` | It took its two cases from a map, and they share a signer that remembers being listed | They run in a fixed order, with the same demands |
 | `TestPowerLossWhilePacksAreSealedKeepsEveryBid` | It hung once under the race detector. Pebble's `MemFS.Link` takes a read lock twice, and a crash clone waited between the two | A link and a clone now exclude each other, here and in `TestPowerLossAtAnyWriteKeepsEveryAcknowledgedBid`. There is still a crash before every write, links among them |
+
+## A story for two signatures with one timestamp (awaits a second reader)
+
+Since [reservations carry values](bugs/tied-repeat.md), random runs seldom need the rule that one timestamp confirms one set of terms. Its mutant once took 13 minutes to catch.
+It now names `TestTwoSignaturesWithOneTimestampAreEachHeldUpAtEveryStep`, which caught it five times of five, in under a second each. No other test's demands changed.

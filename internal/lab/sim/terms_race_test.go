@@ -21,20 +21,26 @@ func newQuietTermsWorld(t *testing.T) *termsWorld {
 	return w
 }
 
+// holdUp has each relay send nothing between its two times in the result.
+func (w *termsWorld) holdUp(link time.Duration) map[roster.RelayID][2]time.Time {
+	held := map[roster.RelayID][2]time.Time{}
+	w.net.Cross = func(_ context.Context, from, _ roster.RelayID) error {
+		var hold [2]time.Time
+		if w.locked(func() { hold = held[from] }); time.Now().After(hold[0]) {
+			time.Sleep(time.Until(hold[1]))
+		}
+		time.Sleep(link)
+		return nil
+	}
+	return held
+}
+
 // Random delays seldom hold both writers at the right steps, so this holds each at every step in turn.
 func TestASignatureAndATokenAreEachHeldUpAtEveryStep(t *testing.T) {
 	const link, steps, signer, member = 10 * ms, 8, 4, 5
 	bubble.Test(t, func(t *testing.T) {
 		w := newQuietTermsWorld(t)
-		held := map[roster.RelayID][2]time.Time{}
-		w.net.Cross = func(_ context.Context, from, _ roster.RelayID) error {
-			var hold [2]time.Time
-			if w.locked(func() { hold = held[from] }); time.Now().After(hold[0]) {
-				time.Sleep(time.Until(hold[1]))
-			}
-			time.Sleep(link)
-			return nil
-		}
+		held := w.holdUp(link)
 		w.relays[signer].skew, w.relays[member].skew = 0, 0
 		for round := range steps * steps {
 			w.setSigned(w.relays[signer], noTerms)
@@ -86,6 +92,31 @@ func TestASidecarRepeatsOneOfTwoChangesWithOneDate(t *testing.T) {
 			w.judge(w.relays[cut], auction.Slot(step+1), time.Now())
 		}
 		require.Len(t, w.readings, steps)
+		time.Sleep(time.Minute)
+		for _, r := range w.relays {
+			require.NoError(t, r.Close())
+		}
+	})
+}
+
+func TestTwoSignaturesWithOneTimestampAreEachHeldUpAtEveryStep(t *testing.T) {
+	const link, steps, first, second = 10 * ms, 5, 4, 5
+	bubble.Test(t, func(t *testing.T) {
+		w := newQuietTermsWorld(t)
+		held := w.holdUp(link)
+		w.relays[first].skew, w.relays[second].skew = 0, 0
+		for round := range 2 * steps * steps {
+			time.Sleep(2 * time.Second)
+			start, kind := time.Now(), round/(steps*steps)
+			w.locked(func() {
+				held[first] = [2]time.Time{start.Add(time.Duration(round/steps%steps)*2*link - link/2), start.Add(300 * ms)}
+				held[second] = [2]time.Time{start.Add(time.Duration(round%steps)*2*link - link/2), start.Add(600 * ms)}
+			})
+			w.after(0, func() { w.setSigned(w.relays[first], kind) })
+			w.after(0, func() { w.setSigned(w.relays[second], 1-kind) })
+			w.running.Wait()
+		}
+		require.Greater(t, len(w.signed), steps*steps, "one of the two is mostly confirmed")
 		time.Sleep(time.Minute)
 		for _, r := range w.relays {
 			require.NoError(t, r.Close())
