@@ -20,7 +20,8 @@ import (
 )
 
 func TestARunCrossesFromGloasToIzarUnderFaults(t *testing.T) {
-	h, _ := play(t, "--scenario", "izar-fork", "--slots", "7")
+	// Only two proposers here know of a relay. P4 has no evidence unless one sends it a block, and the rest already send none.
+	h, _ := play(t, "--scenario", "izar-fork", "--slots", "7", "--set", "traffic.proposer.chain_only_share=0.0")
 	require.Subset(t, publishedSlots(h), []uint64{1, 2, 3, 6, 7})
 	require.False(t, slices.ContainsFunc(h.Signings, func(s *history.Signing) bool { return s.Slot > 3 && s.Relay != "" }), "a proposer in Izar asked a relay")
 	require.NotEmpty(t, h.Leaves)

@@ -1279,3 +1279,8 @@ The reader was a model that wrote none of these. It read every change to a test 
 
 Since [reservations carry values](bugs/tied-repeat.md), random runs seldom need the rule that one timestamp confirms one set of terms. Its mutant once took 13 minutes to catch.
 It now names `TestTwoSignaturesWithOneTimestampAreEachHeldUpAtEveryStep`, which caught it five times of five, in under a second each. No other test's demands changed.
+
+## A run that gave P4 no evidence (awaits a second reader)
+
+`TestARunCrossesFromGloasToIzarUnderFaults` failed on seed 170856178 with no violation. Each of its two proposers that know of a relay tells none one time in four, so one run in sixteen sent no relay a block.
+Both now send theirs. Its other three sales are still seen only on the chain. Its demands, faults and random seed are unchanged.
