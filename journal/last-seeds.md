@@ -1,6 +1,6 @@
 # Fresh seeds on the release's core
 
-The aim was 100,000. A seed now takes about 0.4 s of CPU, and the machine was shared with the last checks, so that was missed.
+Of 100,000 seeds 21 failed. Only 62,600 ran on the final core, and not every failure was traced.
 The ranges start at 82,000,000 in each of eight kinds. 37,400 seeds ran at 1aa76a0a, and eleven failed. The core has had one change since, [the fix](bugs/covered-ceiling.md) for the first row.
 
 | Seeds | Check | Cause | State |
@@ -15,12 +15,14 @@ The ranges start at 82,000,000 in each of eight kinds. 37,400 seeds ran at 1aa76
 In the last, clocks drifted by 1% and a link lagged by 833 ms. The first run spoke 298 ms ahead where the most is 211, so its network time must have been at least 87 ms fast. P5 needs right time.
 But the comment on `hush` says that a voter's silence covers any clock, and by this seed it does not if its last word is slow to arrive.
 
-The next 11,100 ran on the final core, and seven failed. None lost a bid or served a wrong one.
+The other 62,600 ran on the final core, and ten failed. None lost a bid or served a wrong one.
 
 | Seeds | Check | Cause |
 |---|---|---|
 | 82019429, 125082021051, 125082024030, 250082019185, 250082023137 | `true-record` | A row has no value. Their traces were not read |
-| 750082019045 | `P4-delivered` | Slots of 1.2 s again. The block came to a far region 230 ms before attestations |
+| 750082019045, 750082040034 | `P4-delivered` | Slots of 1.2 s again. The block came to a far region 230 and 170 ms before attestations |
+| 500082026170 | `right-time` | A voter's network time was 1.6 s out. It had been paused while every clock went back, and was not among those healed. Not traced further |
+| 500082029183 | `progress` | After delays of up to 3 s, a healed quorum refused a bid as too late. Not traced further |
 | 250082021002 | `fair` | Under a flood, an unlisted builder's bid was not saved in 1.2 s, as in [S8](bugs/s8-floods.md). Its trace was not read |
 
 An earlier sweep at 78d699c4 found [a skipped last look](bugs/last-look-after-the-deadline.md) and [a backlog that blocked retries](headers-after-a-loss.md), which are fixed, and one more case of T11. No check was changed for any of these.
