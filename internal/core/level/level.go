@@ -14,8 +14,10 @@ const (
 	Unnamed Level = 6
 	// Oldest is the lowest that this release speaks. It reads the data of every lower one, and raises that to Oldest.
 	Oldest Level = 8
+	// Facts is the level after v0.7.0's. Relays say outright what they used to infer.
+	Facts Level = 9
 	// Newest is the highest that this release knows.
-	Newest = Oldest
+	Newest = Facts
 )
 
 // Range is the levels at which a relay can work, both included.
