@@ -3,6 +3,7 @@ package registry
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ const (
 	verifySize = 64
 	// maxForged bad signatures end a request's checks, if they outnumber its good ones.
 	maxForged = 512
+	// sampleSize entries tell whether they do. Where half are good, under a quarter of a sample is so once in 10^8.
+	sampleSize = 128
 )
 
 var (
@@ -136,9 +139,29 @@ func (r *Registry) checkValidators(ctx context.Context, entries []*entry) {
 }
 
 // tally counts one request's signatures.
-type tally struct{ good, bad atomic.Int64 }
+type tally struct {
+	good, bad atomic.Int64
+	// mayBeMostlyGood, if set, looks at the whole request, since the bad entries may merely come first.
+	mayBeMostlyGood func() bool
+}
 
-func (t *tally) hopeless() bool { return t.bad.Load() >= max(maxForged, t.good.Load()) }
+func (t *tally) hopeless() bool {
+	return t.bad.Load() >= max(maxForged, t.good.Load()) && (t.mayBeMostlyGood == nil || !t.mayBeMostlyGood())
+}
+
+// mayBeMostlyGood judges a random sample. An entry that the relay holds is good unchecked.
+func (r *Registry) mayBeMostlyGood(entries []eth.Registration) bool {
+	var unknown []*entry
+	for range sampleSize {
+		e := &entries[rand.IntN(len(entries))]
+		if held, known := r.Get(e.Validator); !known || held != *e {
+			unknown = append(unknown, &entry{Registration: e})
+		}
+	}
+	var signatures tally
+	r.verify(unknown, &signatures)
+	return signatures.bad.Load() <= sampleSize*3/4
+}
 
 func (r *Registry) verify(entries []*entry, signatures *tally) {
 	registrations := make([]eth.Registration, len(entries))

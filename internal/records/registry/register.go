@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -79,7 +80,7 @@ func (r *Registry) unsaved(batch Batch) (entries []*entry) {
 func (r *Registry) checkAndSave(ctx context.Context, batch Batch, entries []*entry) error {
 	saving, ctx := errgroup.WithContext(ctx)
 	saving.SetLimit(4)
-	var signatures tally
+	signatures := tally{mayBeMostlyGood: sync.OnceValue(func() bool { return r.mayBeMostlyGood(batch.Entries) })}
 	arrived := r.config.Now()
 	for stage := range slices.Chunk(entries, stageSize) {
 		if err := r.check(ctx, batch.Client, stage, &signatures); err != nil {
@@ -137,6 +138,9 @@ func nameRefused(entries []*entry, total int) error {
 	}
 	if len(refused) > maxNamed {
 		names = append(names, fmt.Sprintf("and %d more", len(refused)-maxNamed))
+	}
+	if unchecked := slices.DeleteFunc(slices.Clone(refused), func(e *entry) bool { return e.refusal != errUnchecked }); len(unchecked) > 0 {
+		names = append(names, fmt.Sprintf("the last %d were not checked, as most signatures were invalid", len(unchecked)))
 	}
 	return auction.Refuse(code, "saved %d of %d registrations, and refused %s", total-len(refused), total, strings.Join(names, "; "))
 }

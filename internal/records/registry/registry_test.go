@@ -320,3 +320,29 @@ func TestOfTwoRivalsOnTheirWayAtOnceTheConfirmedOneStays(t *testing.T) {
 		requireRefusal(t, auction.Malformed, answers[1-winner])
 	}
 }
+
+func TestGoodEntriesThatOutnumberTheBadAreKeptInAnyOrder(t *testing.T) {
+	r := newCluster(t).relays[0]
+	forged := registration(0, 1, 'a')
+	forged.Signature = eth.Signature{}
+	list := slices.Repeat([]eth.Registration{forged}, maxForged+verifySize*(r.verifiers.Width+1))
+	for i := range len(list) {
+		list = append(list, registration(1+i, 1, 'a'))
+	}
+	last := &list[len(list)-1]
+	batch := Batch{Entries: list, Accepted: ignore}
+	require.NoError(t, r.checkAndSave(t.Context(), batch, r.unsaved(batch)), "as when no share is handed out")
+	require.True(t, holds(r, *last))
+
+	*last = registration(len(list)/2, 2, 'b')
+	requireRefusal(t, auction.BadSignature, r.Register(t.Context(), batch))
+	require.True(t, holds(r, *last), "the entries that are stored already are good ones too")
+}
+
+func TestARefusalSaysHowManyEntriesWentUnchecked(t *testing.T) {
+	r := newCluster(t).relays[0]
+	r.verifiers.Width = 1
+	forged := registration(0, 1, 'a')
+	forged.Signature = eth.Signature{}
+	require.ErrorContains(t, r.Register(t.Context(), Batch{Entries: slices.Repeat([]eth.Registration{forged}, maxForged+100)}), "the last 100 were not checked")
+}
