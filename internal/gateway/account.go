@@ -26,9 +26,8 @@ type account struct {
 	// earlyReads take bodies in before any relay asks. The upload then waits for no read, and a beaten bid shows its blobs.
 	earlyReads spareTime
 	inService  atomic.Pointer[inService]
-	// latest is the last replaceable bid to be sent.
-	latest atomic.Pointer[step]
-	cache  *hydration.Cache
+	arrivals   arrivals
+	cache      *hydration.Cache
 }
 
 func newAccount(login Login, config *Config, m *metrics) (*account, error) {

@@ -59,7 +59,7 @@ func (a *account) forward(ctx context.Context, bid builder.Bid, o *offer) error 
 	// Each link may be tried on two streams, and no outcome may block the stream that brings it.
 	f := &flight{account: a, bid: bid, offer: o, outcomes: make(chan outcome, 2*len(a.links))}
 	if bid.Sequence != 0 {
-		a.latest.Store(&step{o.trace.Key(), o.sequence})
+		a.arrivals.noteReplacing(o.trace.Key(), o.sequence)
 	}
 	err := f.fly(ctx)
 	if err != nil && !errors.Is(err, errStored) {

@@ -71,6 +71,7 @@ type Gateway struct {
 	accounts []*account
 	metrics  *metrics
 	lookUps  *http.Client
+	stalls   stalls
 
 	memory *web.Limiter
 	// readers has a place for each look-up and top-bid subscriber.
@@ -90,7 +91,7 @@ func New(config Config) (*Gateway, error) {
 		config: config, mux: web.NewMux(config.Logger), lookUps: newLookUpClient(config.Dial), readers: make(chan struct{}, maxReaders),
 		memory: &web.Limiter{What: "bytes of bids in the gateway", Total: config.BodyMemory},
 	}
-	g.metrics = newMetrics(g.Status)
+	g.metrics = newMetrics(g.examine)
 	for _, login := range config.Logins {
 		if g.accountOf(login.Builder()) != nil {
 			return nil, fmt.Errorf("builder %s is given twice", login.Builder())
@@ -112,7 +113,7 @@ func New(config Config) (*Gateway, error) {
 		g.mux.Route(http.MethodGet, path, g.lookUp)
 	}
 	g.mux.Route(http.MethodGet, wire.VerdictsPath+"/{slot}/{block_hash}", g.verdicts)
-	g.mux.Route(http.MethodGet, "/status", func(w http.ResponseWriter, _ *http.Request) error { return web.WriteJSON(w, g.Status()) })
+	g.mux.Route(http.MethodGet, "/status", func(w http.ResponseWriter, _ *http.Request) error { return web.WriteJSON(w, g.examine()) })
 	g.mux.Route(http.MethodGet, "/metrics", g.metrics.serve)
 	return g, nil
 }
@@ -124,6 +125,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	connected, disconnect := context.WithCancel(context.WithoutCancel(ctx))
 	defer disconnect()
 	defer g.lookUps.CloseIdleConnections()
+	links.Go(func() { g.stalls.watch(connected) })
 	for _, a := range g.accounts {
 		for _, l := range a.links {
 			links.Go(func() { l.run(connected) })

@@ -29,6 +29,8 @@ type wish struct {
 	numbered   bool
 	sequence   uint64
 	unreadable error
+	// came is the earliest that the bid may have reached the gateway.
+	came time.Time
 }
 
 // obstacle says why a bid cannot be sent as a replaceable one, or returns nil.
@@ -74,29 +76,18 @@ func (g *Gateway) obey(ctx context.Context, o *offer, w wish) error {
 // leadOf returns how long before its slot a bid has come. One that was replaced, or cannot be placed, counts as early, and so stays replaceable.
 // Relays could not judge that, since a bid that was held up on its way would come back as a firm one.
 func (o *offer) leadOf(w wish, open []*stream) time.Duration {
-	if !w.numbered || !o.account.hasSentLater(o.trace.Key(), w.sequence) {
+	if !w.numbered || !o.account.arrivals.isReplaced(o.trace.Key(), w.sequence) {
 		for _, s := range open {
 			if start, known := s.Terms().SlotStart(o.trace.Slot); known {
-				return time.Until(start)
+				return start.Sub(o.account.arrivals.cameBy(o.trace.Key(), w))
 			}
 		}
 	}
 	return math.MaxInt64
 }
 
-// step is a replaceable bid's place among its builder's.
-type step struct {
-	key      auction.Key
-	sequence uint64
-}
-
 func (o *offer) isReplaced() bool {
-	return o.sequence != 0 && o.account.hasSentLater(o.trace.Key(), o.sequence)
-}
-
-func (a *account) hasSentLater(key auction.Key, sequence uint64) bool {
-	latest := a.latest.Load()
-	return latest != nil && latest.key == key && latest.sequence > sequence
+	return o.sequence != 0 && o.account.arrivals.isReplaced(o.trace.Key(), o.sequence)
 }
 
 func takesVoid(s *stream) bool { return s.Terms().Void && !errors.Is(s.trouble(), errSilent) }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"text/tabwriter"
 )
 
@@ -26,8 +27,31 @@ type LinkStatus struct {
 	Problem string `json:"problem,omitempty"`
 }
 
-// Status reads the links' present state.
-func (g *Gateway) Status() Status {
+// Status gives what bids have shown of the links so far.
+func (g *Gateway) Status() Status { return g.statusGiven(nil) }
+
+// examine first pings each stream and asks its relay, since an idle gateway hears of no fault.
+func (g *Gateway) examine() Status {
+	var asking sync.WaitGroup
+	answers := map[string]func() error{}
+	for _, a := range g.accounts {
+		for _, l := range a.links {
+			if s, _ := l.current(); s != nil {
+				if answers[l.name] == nil {
+					answers[l.name] = sync.OnceValue(l.status)
+				}
+				ask := answers[l.name]
+				asking.Go(s.awaitPing)
+				asking.Go(func() { _ = ask() })
+			}
+		}
+	}
+	asking.Wait()
+	return g.statusGiven(answers)
+}
+
+// statusGiven takes the relays' answers about themselves, by name.
+func (g *Gateway) statusGiven(answers map[string]func() error) Status {
 	status := Status{Ready: true}
 	for _, a := range g.accounts {
 		open, works := a.streams(), false
@@ -37,6 +61,9 @@ func (g *Gateway) Status() Status {
 			if s != nil {
 				s.check()
 				row.InUse, row.RoundTripMs, err = slices.Contains(open[:min(len(open), a.sendTo)], s), s.RoundTrip().Seconds()*1000, s.trouble()
+			}
+			if answer := answers[l.name]; err == nil && answer != nil && answer() != nil {
+				err = fmt.Errorf("it is not in service: %w", answer())
 			}
 			if err != nil {
 				row.Problem = err.Error()

@@ -46,6 +46,7 @@ type stream struct {
 
 	mu        sync.Mutex
 	pinged    time.Time
+	ponged    time.Time
 	pinging   bool
 	asking    bool // for its status
 	silence   silence
@@ -90,6 +91,18 @@ func (s *stream) check() (silent bool) {
 	return s.isSilent()
 }
 
+// awaitPing returns once a new ping is answered, or overdue.
+func (s *stream) awaitPing() {
+	for start := time.Now(); !s.check() && s.Err() == nil && time.Since(start) < inServiceFor; time.Sleep(checkEvery) {
+		s.mu.Lock()
+		answered := !s.ponged.Before(start)
+		s.mu.Unlock()
+		if answered {
+			return
+		}
+	}
+}
+
 func (s *stream) askStatus() {
 	err := s.link.status()
 	if err != nil {
@@ -117,7 +130,7 @@ func (s *stream) ping() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil {
-		s.pinging = false
+		s.pinging, s.ponged = false, time.Now()
 	}
 }
 

@@ -27,7 +27,7 @@ func (g *Gateway) submitBlock(w http.ResponseWriter, r *http.Request) error {
 	b := &bid{gateway: g, body: web.NewBody(w, r, g.memory)}
 	defer b.body.Release()
 	defer b.sendBlobsAhead()
-	err := b.submit(r)
+	err := b.submit(r, wish{came: g.stalls.earliest(start)})
 	if err == nil {
 		// Reading ends the request, and another relay may still want the payload.
 		_, _ = b.pieces()
@@ -58,23 +58,23 @@ type bid struct {
 	err     error
 }
 
-func (b *bid) submit(r *http.Request) (err error) {
+func (b *bid) submit(r *http.Request, w wish) (err error) {
 	if b.Bid, err = wholebody.Open(r, b.body, b.gateway.mux); err != nil {
 		return err
 	}
 	if b.account, err = b.gateway.accountFor(b.Trace.Builder); err != nil {
 		return err
 	}
+	if wholebody.ExpectsCancellations(r) {
+		w.notFirm = wholebody.ErrNoCancellations
+		w.sequence, w.numbered, w.unreadable = wholebody.Sequence(r)
+	}
+	b.account.arrivals.note(b.Trace.Key(), w)
 	// A bid goes on though its sender hangs up, as it would at a relay.
 	ctx := b.body.Context()
 	best, err := b.account.await(ctx)
 	if err != nil {
 		return err
-	}
-	var w wish
-	if wholebody.ExpectsCancellations(r) {
-		w.notFirm = wholebody.ErrNoCancellations
-		w.sequence, w.numbered, w.unreadable = wholebody.Sequence(r)
 	}
 	flaw := b.Check(best.network)
 	if _, unknownFork := best.network.ForkAt(b.Trace.Slot); flaw != nil && (!w.numbered || unknownFork != nil) {

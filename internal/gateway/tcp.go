@@ -61,6 +61,8 @@ type tcpSession struct {
 	account *account
 	// network outlives the streams, so that an outage holds up no frame.
 	network *eth.Network
+	// waited is when it last read no frames for want of a stream.
+	waited  stall
 	bids    sync.WaitGroup
 	writing sync.Mutex
 }
@@ -109,6 +111,8 @@ func (s *tcpSession) next(ctx, connected context.Context) (tcpbids.Header, error
 		return header, err
 	}
 	start := time.Now()
+	// Every bid is taken for a replaceable one, as other relays do over TCP. Its number counts as that in x-sequence does.
+	w := wish{notFirm: errTCPNotFirm, numbered: true, sequence: uint64(header.Sequence), came: s.waited.earliest(s.gateway.stalls.earliest(start))}
 	trustless, flaw := header.IsTrustless()
 	b := s.gateway.hold(s.account, trustless, header.Flags&tcpbids.Pessimistic != 0, flaw)
 	refusal := b.claim(size)
@@ -125,9 +129,10 @@ func (s *tcpSession) next(ctx, connected context.Context) (tcpbids.Header, error
 		b.memory.Release()
 		s.answer(header, answerFor(flaw, refusal), start)
 	} else {
+		s.account.arrivals.note(b.trace.Key(), w)
 		s.bids.Go(func() {
 			defer b.memory.Release()
-			s.answer(header, answerFor(b.flaw, guard.Run(func() error { return s.submit(connected, b, header) })), start)
+			s.answer(header, answerFor(b.flaw, guard.Run(func() error { return s.submit(connected, b, w) })), start)
 		})
 	}
 	return header, err
@@ -185,7 +190,11 @@ func (s *tcpSession) forkOf(ctx context.Context, body []byte) (eth.Fork, error) 
 		return 0, auction.Refuse(auction.BuilderNotAllowed, "the bid is from %s, but the connection is registered to %s", trace.Builder, s.account.builder)
 	}
 	if s.network == nil || len(s.account.streams()) > 0 {
+		began := time.Now()
 		best, err := s.account.await(ctx)
+		if s.network == nil {
+			s.waited = s.waited.until(began, time.Now())
+		}
 		if err != nil {
 			return 0, err
 		}
@@ -194,9 +203,8 @@ func (s *tcpSession) forkOf(ctx context.Context, body []byte) (eth.Fork, error) 
 	return s.network.ForkAt(trace.Slot)
 }
 
-// submit takes every bid for a replaceable one, as other relays do over TCP. Its number counts as that in x-sequence does.
-func (s *tcpSession) submit(ctx context.Context, b *heldBid, header tcpbids.Header) error {
-	if err := s.gateway.obey(ctx, &b.offer, wish{notFirm: errTCPNotFirm, numbered: true, sequence: uint64(header.Sequence)}); err != nil {
+func (s *tcpSession) submit(ctx context.Context, b *heldBid, w wish) error {
+	if err := s.gateway.obey(ctx, &b.offer, w); err != nil {
 		return err
 	}
 	defer s.gateway.sendAhead(s.account, b.trace.Slot, b.newBlobs)

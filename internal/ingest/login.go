@@ -79,7 +79,7 @@ func (a *API) terms(builder auction.PublicKey, listed bool) string {
 		firm = a.consentOf(builder)
 	}
 	return stream.Terms{
-		Genesis: network.GenesisTime.Sub(time.Unix(0, 0)), SlotLength: network.SlotDuration,
+		Genesis: network.GenesisTime.Sub(time.Unix(0, 0)), SlotLength: network.SlotDuration, Retimings: network.Retimings(),
 		Blobs: listed, Deltas: listed, Transactions: listed, FirmBids: firm.always, FirmBefore: firm.before, Roots: true, Replacing: replacing, Void: replacing, Pessimistic: true, Forks: forks,
 	}.String()
 }

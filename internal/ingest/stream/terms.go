@@ -3,7 +3,6 @@ package stream
 import (
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +13,9 @@ import (
 
 // UnsupportedFork is the name in Terms.Forks for the first fork that the relay does not know.
 const UnsupportedFork = "unsupported"
+
+// retimingWord gives a slot, and the length of slots from then on.
+const retimingWord = "from-slot:%d:%d"
 
 // Terms are what a relay tells a builder in the detail of a Welcome.
 type Terms struct {
@@ -37,6 +39,8 @@ type Terms struct {
 	Void bool
 	// Genesis is when slot 0 began, counted from 1970. Earlier relays give neither it nor SlotLength.
 	Genesis, SlotLength time.Duration
+	// Retimings are the later lengths, in order of slot.
+	Retimings []auction.Retiming
 	// Forks has the first slot of each scheduled fork, by name.
 	Forks map[string]auction.Slot
 }
@@ -65,10 +69,11 @@ func (t *Terms) spans() []termSpan {
 
 // SlotStart returns when a slot begins, if the relay has said.
 func (t Terms) SlotStart(slot auction.Slot) (_ time.Time, known bool) {
-	if t.SlotLength <= 0 || slot > auction.Slot((math.MaxInt64-t.Genesis)/t.SlotLength) { //nolint:gosec // neither is negative
+	if t.SlotLength <= 0 {
 		return time.Time{}, false
 	}
-	return time.Unix(0, 0).Add(t.Genesis + time.Duration(slot)*t.SlotLength), true //nolint:gosec // it was checked
+	start := auction.Cadence{First: t.SlotLength, Later: t.Retimings}.Start(slot)
+	return time.Unix(0, 0).Add(t.Genesis).Add(start), start >= 0
 }
 
 // FirmAt reports whether the builder is listed as accepting that it cannot cancel a bid that is made so long before its slot.
@@ -88,6 +93,9 @@ func (t Terms) String() string {
 		if *span.length > 0 {
 			words = append(words, fmt.Sprint(span.word, span.length.Milliseconds()))
 		}
+	}
+	for _, r := range t.Retimings {
+		words = append(words, fmt.Sprintf(retimingWord, r.From, r.Length.Milliseconds()))
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.Forks)) {
 		words = append(words, fmt.Sprintf("%s=%d", name, t.Forks[name]))
@@ -109,10 +117,22 @@ func ParseTerms(detail string) Terms {
 				*span.length = time.Duration(ms) * time.Millisecond //nolint:gosec // 43 bits
 			}
 		}
+		t.addRetiming(word)
 		name, number, _ := strings.Cut(word, "=")
 		if slot, err := strconv.ParseUint(number, 10, 64); err == nil {
 			t.Forks[name] = auction.Slot(slot)
 		}
 	}
 	return t
+}
+
+func (t *Terms) addRetiming(word string) {
+	var from auction.Slot
+	var ms uint32
+	if _, err := fmt.Sscanf(word, retimingWord, &from, &ms); err != nil || ms == 0 {
+		return
+	}
+	if n := len(t.Retimings); n == 0 || t.Retimings[n-1].From <= from {
+		t.Retimings = append(t.Retimings, auction.Retiming{From: from, Length: time.Duration(ms) * time.Millisecond})
+	}
 }
