@@ -139,11 +139,14 @@ func (a *Auctions) Attributes(key auction.Key) (attributes []*eth.Attributes) {
 	return attributes
 }
 
+// on leaves out an auction that was opened by a node that has missed Gloas. No block shows
+// the parent's number any more, so every bid would fit that auction as well as the true one.
 func (a *Auctions) on(key auction.Key) (rivals []*terms) {
+	inGloas := a.chain.Network().InGloas(key.Slot)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, t := range a.open {
-		if t.key.Bare() == key.Bare() {
+		if t.key.Bare() == key.Bare() && (!inGloas || t.attributes.ParentNumber == 0) {
 			rivals = append(rivals, t)
 		}
 	}
