@@ -140,5 +140,5 @@ func (n *node) placeOf(ctx context.Context, network *eth.Network, id string) (fe
 	if err == nil && network.InGloas(h.slot) {
 		payload, err = n.executionBlock(ctx, h.root, true)
 	}
-	return feeds.Header{Root: h.root, Parent: h.parent, Slot: h.slot, Payload: auction.Hash(payload.Hash), OffChain: !h.canonical}, err
+	return feeds.Header{Root: h.root, Parent: h.parent, Slot: h.slot, Payload: auction.Hash(payload.Hash), BuiltOn: auction.Hash(payload.Parent), OffChain: !h.canonical}, err
 }

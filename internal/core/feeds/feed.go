@@ -27,6 +27,8 @@ type Header struct {
 	Payload auction.Hash
 	// OffChain is set if the node said that the block is not canonical.
 	OffChain bool
+	// BuiltOn is the parent hash of that execution block.
+	BuiltOn auction.Hash `level:"9"`
 }
 
 // Announcement is a payload attributes event.

@@ -45,6 +45,7 @@ type block struct {
 	number   uint64 // of its execution block
 	parent   auction.Hash
 	payload  auction.Hash // from Gloas on
+	builtOn  auction.Hash // that payload's parent
 	resolved bool         // its header has been read
 	// latestSlot is what a child's header shows of its slot.
 	latestSlot auction.Slot
@@ -132,7 +133,7 @@ func (f *forkChoice) onLookedUp(h Header) {
 
 func (f *forkChoice) onHeader(h Header) {
 	b := f.block(h.Root)
-	b.slot, b.parent, b.payload, b.resolved = h.Slot, h.Parent, h.Payload, true
+	b.slot, b.parent, b.payload, b.builtOn, b.resolved = h.Slot, h.Parent, h.Payload, cmp.Or(h.BuiltOn, b.builtOn), true
 	if h.Slot > 0 {
 		f.block(h.Parent).latestSlot = h.Slot - 1
 	}
@@ -197,6 +198,18 @@ func (f *forkChoice) carriesAfter(root, payload auction.Hash) bool {
 	chain := f.chain()
 	above := chain[:max(slices.Index(chain, root), 0)]
 	return f.find(root).payload != payload && slices.ContainsFunc(above, func(later auction.Hash) bool { return f.blocks[later].payload == payload })
+}
+
+// leavesOut reports whether an auction needs a block's payload, and a block of an earlier slot has gone on without it.
+// A proposer that builds past a late block makes the same choice of payload as that block did.
+func (f *forkChoice) leavesOut(key auction.Key, root auction.Hash) bool {
+	chain := f.chain()
+	at := slices.Index(chain, root)
+	if at < 1 || f.blocks[root].payload != key.Parent {
+		return false
+	}
+	child := f.blocks[chain[at-1]]
+	return child.slot < key.Slot && child.builtOn != auction.Hash{} && child.builtOn != key.Parent
 }
 
 func (f *forkChoice) judgeEvent() {

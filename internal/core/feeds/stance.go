@@ -77,6 +77,8 @@ func (f *Feed) stanceOn(key auction.Key, root auction.Hash, watched roots) aucti
 	switch {
 	case b.standing == orphaned:
 		return auction.Orphaned
+	case f.forks.leavesOut(key, root):
+		return auction.Withheld
 	case b.threatened || f.mayLeaveOut(key, root):
 		return auction.Doubtful
 	case root != f.forks.head && f.hasRival(key, watched, block.isThreatened):
@@ -117,7 +119,7 @@ func (f *Feed) isStillWithout(key auction.Key, root auction.Hash) bool {
 		return false
 	}
 	last, announced := f.lastOn(key, root)
-	return f.forks.rulesOut(f.forks.chain(), root) || announced && last.key().Parent != key.Parent && last.stream == f.stream
+	return f.forks.rulesOut(f.forks.chain(), root) || f.forks.leavesOut(key, root) || announced && last.key().Parent != key.Parent && last.stream == f.stream
 }
 
 // isStillWithoutChild is the same for a root that stands by mistake for its child's. Before Gloas the two cannot hold one hash.

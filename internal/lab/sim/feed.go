@@ -172,7 +172,7 @@ func (w *world) headerOf(b *chainBlock) (h feeds.Header) {
 		h.Parent = b.parent.root
 	}
 	if w.inGloas(b.slot) {
-		h.Payload = b.hash
+		h.Payload, h.BuiltOn = b.hash, b.builtOn
 	}
 	return h
 }

@@ -1,6 +1,7 @@
 package sim
 
 var feedMutants = []mutant{
+	{"a payload that the next block leaves out is abandoned", Abandoned, "feeds/stance.go", "case f.forks.leavesOut(key, root):", "case false && f.forks.leavesOut(key, root):"},
 	{"a node is asked for an auction that nobody heard", Available, "feeds/recall.go", "f.spokeAt}, true", "f.spokeAt}, false"},
 	{"only a root that is seen gone frees lower bids", Fresh, "gossip/backing.go", "!g.tips.IsSeenGone(rival.Key, fresh)", "g.tips.Judge(rival.Key, fresh) != tips.Abandoned"},
 	{
