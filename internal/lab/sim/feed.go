@@ -85,6 +85,9 @@ func (r *relay) turnTo(key auction.Key) {
 		f.blocks[b.root] = b
 	}
 	for _, other := range w.chain.parents[key.Slot] {
+		if f.head.leavesOut(w.chain.on[other].chainBlock, other.Parent) {
+			f.withheld[other] = true
+		}
 		if w.chain.on[other].chainBlock != w.chain.on[key].chainBlock {
 			continue
 		}
@@ -97,6 +100,14 @@ func (r *relay) turnTo(key auction.Key) {
 	if p, to := r.process, f.head; r.up() && p.following.open {
 		p.stream(func() { p.readEvents(key, from, to) })
 	}
+}
+
+// leavesOut reports whether a hash is an ancestor's payload, and the chain has gone on without it.
+func (l *chainBlock) leavesOut(ancestor *chainBlock, hash auction.Hash) bool {
+	for l != nil && l.parent != ancestor {
+		l = l.parent
+	}
+	return l != nil && ancestor != nil && ancestor.hash == hash && l.builtOn != hash
 }
 
 // buildTime is how long a node takes to build a block.

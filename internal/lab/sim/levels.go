@@ -52,7 +52,9 @@ func (w *world) checkRise(t membership.Epoch) {
 }
 
 func (p *process) checkRisen(e membership.Risen) {
-	p.world.count("level: announced")
+	if e.To > level.Newest { // every start announces the level of the founding
+		p.world.count("level: announced")
+	}
 	if onDisk := membership.LevelOn(p.disk.rosters); onDisk < e.To {
 		p.world.violate(OneLevel, "%v may write the formats of level %d, and its disk says %d", p, e.To, onDisk)
 	}
