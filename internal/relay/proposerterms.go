@@ -14,10 +14,14 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
 	"github.com/tollgate-relay/tollgate/internal/serve"
+	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
 // termsLead is how many slots before its own a slot's terms may be fixed.
 const termsLead = 2
+
+// namesCost is what reading a list of 2,000 builders takes of a core.
+const namesCost = 2 * time.Millisecond
 
 func (w wishes) Terms(ctx context.Context, slot auction.Slot, proposer auction.PublicKey) (*eth.Terms, error) {
 	return w.preferences.Fix(ctx, slot, proposer)
@@ -57,11 +61,13 @@ func (r *Relay) setTerms(ctx context.Context, request *serve.TermsRequest) error
 			names = append(names, text)
 		}
 	}
-	named, err := r.buildersNamed(names)
-	if err != nil {
-		return err
+	if len(names) > 0 {
+		named, err := r.buildersNamed(ctx, request, names)
+		if err != nil {
+			return err
+		}
+		request.Terms.Builders = append(request.Terms.Builders, named...)
 	}
-	request.Terms.Builders = append(request.Terms.Builders, named...)
 	return r.preferences.SetTerms(ctx, request.Request, r.confirmedTime())
 }
 
@@ -73,11 +79,12 @@ func (r *Relay) confirmedTime() time.Time {
 	return r.networkTime()
 }
 
-// buildersNamed returns the keys that are listed under some names.
-func (r *Relay) buildersNamed(names []string) (keys []auction.PublicKey, _ error) {
-	if len(names) == 0 {
-		return nil, nil
-	} else if err := cmp.Or(r.builders.Ready(), r.whyUninformed()); err != nil {
+// buildersNamed returns the keys that are listed under some names. That reads the whole list, so the request must first show a token, and pay.
+func (r *Relay) buildersNamed(ctx context.Context, request *serve.TermsRequest, names []string) (keys []auction.PublicKey, _ error) {
+	if err := r.preferences.ScreenToken(ctx, request.Request); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(web.Spend(ctx, namesCost), r.builders.Ready(), r.whyUninformed()); err != nil {
 		return nil, err
 	}
 	listed := map[string][]auction.PublicKey{}

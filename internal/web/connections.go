@@ -264,11 +264,22 @@ func ClaimStream(r *http.Request) (end func(), err error) {
 }
 
 // Pay waits for the sender's turn, for work that costs more than a plain request. It fails if the connection is evicted.
-func Pay(r *http.Request, cost time.Duration) error {
-	if c := connOf(r); c != nil {
+func Pay(r *http.Request, cost time.Duration) error { return Spend(r.Context(), cost) }
+
+// Spend is Pay for code that has only the request's context.
+func Spend(ctx context.Context, cost time.Duration) error {
+	if c, _ := ctx.Value(connKey{}).(*conn); c != nil {
 		return c.pay(cost)
 	}
 	return nil
+}
+
+// Afford is Hold and then Pay, for a reply whose parts are in memory already, and stay there during the wait.
+func Afford(r *http.Request, cost time.Duration, bytes int) error {
+	if err := Hold(r, bytes); err != nil {
+		return err
+	}
+	return Pay(r, cost)
 }
 
 // PayAfter waits out a delay, and then for the sender's turn. It fails if the client leaves or is evicted.

@@ -2,7 +2,6 @@
 package dataapi
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -104,7 +103,7 @@ func listing[T any](l Ledger, kind ledger.Kind, present func(ledger.Row) T) web.
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(web.Pay(r, time.Duration(len(rows))*rowCost), web.Hold(r, len(rows)*rowBytes)); err != nil {
+		if err := web.Afford(r, time.Duration(len(rows))*rowCost, len(rows)*rowBytes); err != nil {
 			return err
 		}
 		if _, more := q.Rest(rows); !more {

@@ -4,6 +4,7 @@ import (
 	_ "embed"
 	"html/template"
 	"net/http"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/web"
@@ -13,6 +14,9 @@ import (
 var homeHTML string
 
 var homePage = template.Must(template.New("home").Parse(homeHTML))
+
+// homeCost is for filling the page in.
+const homeCost = 100 * time.Microsecond
 
 // About is what the home page says of a relay.
 type About struct {
@@ -32,6 +36,9 @@ type Gloas struct {
 // RouteHome adds a page at / that tells a visitor how to use the relay.
 func RouteHome(mux *web.Mux, about About) {
 	mux.Route(http.MethodGet, "/{$}", func(w http.ResponseWriter, r *http.Request) error {
+		if err := web.Pay(r, homeCost); err != nil {
+			return err
+		}
 		scheme := "http"
 		if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
 			scheme = "https"

@@ -56,9 +56,7 @@ func RouteMembers(mux *web.Mux, members func() (Members, error)) {
 		if found.Next != nil {
 			count += len(found.Next.Relays)
 		}
-		if err := web.Pay(r, time.Duration(count)*memberCost); err != nil {
-			return err
-		} else if err := web.Hold(r, count*memberBytes); err != nil {
+		if err := web.Afford(r, time.Duration(count)*memberCost, count*memberBytes); err != nil {
 			return err
 		}
 		return web.WriteJSON(w, found)

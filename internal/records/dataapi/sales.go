@@ -56,7 +56,8 @@ func RouteSales(mux *web.Mux, sales Sales, nameOf func(roster.RelayID) string) {
 		if err != nil {
 			return err
 		}
-		if err := web.Pay(r, time.Duration(len(dealings.Offered))*rowCost); err != nil {
+		rows := len(dealings.Sold) + len(dealings.Offered) + len(dealings.Entered)
+		if err := web.Afford(r, time.Duration(rows)*rowCost, rows*rowBytes); err != nil {
 			return err
 		}
 		return web.WriteJSON(w, asSales(dealings, nameOf))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
 // NoAddressList refuses to filter blocks while the operators have set no list.
@@ -18,8 +19,10 @@ const NoAddressList auction.Code = "no_address_list"
 const (
 	// MaxAddresses bounds the list.
 	MaxAddresses = 10_000
-	// recentLists is how many editions are kept in memory, which is enough for one in each auction.
-	recentLists = 6
+	// recentLists is how many lists are kept in memory, which is enough for one in each auction, and for two that are joined.
+	recentLists = 8
+	// listCost is what sorting and indexing the longest list takes of a core.
+	listCost = 5 * time.Millisecond
 )
 
 // Each edition of the list is named by its digest, and never changes. So a slot's terms need only that name.
@@ -70,7 +73,7 @@ func inheritedIn(current []byte) (digest auction.Hash) {
 
 // avoidedBy returns the addresses that a validator's filter avoids, given a quorum's stampKeys. Those are the newest list and, so
 // that no member can hollow out a signed filter, the one for which it was signed. The digest is zero if the two make a new edition.
-func (t *Table) avoidedBy(ctx context.Context, validator auction.PublicKey, held map[string][]byte) (*eth.AddressList, auction.Hash, error) {
+func (t *Table) avoidedBy(ctx context.Context, validator auction.PublicKey, held map[string][]byte, pay payer) (*eth.AddressList, auction.Hash, error) {
 	// Only a read that begins now is sure to find the list that the terms required.
 	current, err := t.lookUp(ctx, currentListKey)
 	if current == nil {
@@ -83,15 +86,16 @@ func (t *Table) avoidedBy(ctx context.Context, validator auction.PublicKey, held
 		kept = inheritedIn(current)
 	}
 	newest := digestIn(current)
-	list, err := t.edition(ctx, newest)
+	list, err := t.edition(ctx, newest, pay)
 	if err != nil || kept == (auction.Hash{}) || kept == newest {
 		return list, newest, err
 	}
-	signedFor, err := t.edition(ctx, kept)
+	signedFor, err := t.edition(ctx, kept, pay)
 	if err != nil {
 		return nil, auction.Hash{}, err
 	}
-	return eth.NewAddressList(slices.Concat(list.All, signedFor.All)), auction.Hash{}, nil
+	both, err := t.list(ctx, listName{newest, kept}, pay, func() ([]eth.Address, error) { return slices.Concat(list.All, signedFor.All), nil })
+	return both, auction.Hash{}, err
 }
 
 // AvoidedBy returns the addresses that a validator's filter avoids, as a quorum has them. It is empty if there is no filter.
@@ -107,7 +111,7 @@ func (t *Table) AvoidedBy(ctx context.Context, validator auction.PublicKey) (*et
 	if terms, _ := eth.DecodeTerms(valueOf(held[string(datedKey(standingTerms, validator))])); !terms.Filtered {
 		return eth.NewAddressList(nil), nil
 	}
-	list, _, err := t.avoidedBy(ctx, validator, held)
+	list, _, err := t.avoidedBy(ctx, validator, held, web.Spend)
 	return list, err
 }
 
@@ -131,7 +135,7 @@ func (t *Table) Addresses(ctx context.Context) (*eth.AddressList, error) {
 	if current == nil {
 		return eth.NewAddressList(nil), err
 	}
-	return t.edition(ctx, digestIn(current))
+	return t.edition(ctx, digestIn(current), web.Spend)
 }
 
 func digestIn(current []byte) (digest auction.Hash) {
@@ -139,22 +143,47 @@ func digestIn(current []byte) (digest auction.Hash) {
 	return digest
 }
 
-func (t *Table) edition(ctx context.Context, digest auction.Hash) (list *eth.AddressList, err error) {
-	if list, found := t.lists.Get(digest); found {
+func (t *Table) edition(ctx context.Context, digest auction.Hash, pay payer) (*eth.AddressList, error) {
+	return t.list(ctx, listName{digest}, pay, func() (addresses []eth.Address, err error) {
+		record := t.held(editionKey(digest))
+		if record == nil {
+			record, err = t.lookUp(ctx, editionKey(digest))
+		}
+		if err != nil || sha256.Sum256(valueOf(record)) != digest {
+			return nil, auction.Refuse(auction.Unavailable, "this relay cannot get the list of addresses from a quorum")
+		}
+		for address := range slices.Chunk(valueOf(record), len(eth.Address{})) {
+			addresses = append(addresses, eth.Address(address))
+		}
+		return addresses, nil
+	})
+}
+
+// listName has the digest of an edition, or those of two that are joined.
+type listName [2]auction.Hash
+
+// payer waits until whoever asked may have so much of a core.
+type payer func(context.Context, time.Duration) error
+
+// unpaid is for an auction's own list, which must wait behind no reader.
+func unpaid(context.Context, time.Duration) error { return nil }
+
+// list builds one that is not in memory, once that is paid for.
+func (t *Table) list(ctx context.Context, name listName, pay payer, read func() ([]eth.Address, error)) (*eth.AddressList, error) {
+	if list, found := t.lists.Get(name); found {
 		return list, nil
 	}
-	record := t.held(editionKey(digest))
-	if record == nil {
-		record, err = t.lookUp(ctx, editionKey(digest))
+	if err := pay(ctx, listCost); err != nil {
+		return nil, err
 	}
-	if err != nil || sha256.Sum256(valueOf(record)) != digest {
-		return nil, auction.Refuse(auction.Unavailable, "this relay cannot get the list of addresses from a quorum")
+	if list, found := t.lists.Get(name); found { // by a reader that was ahead
+		return list, nil
 	}
-	var addresses []eth.Address
-	for address := range slices.Chunk(valueOf(record), len(eth.Address{})) {
-		addresses = append(addresses, eth.Address(address))
+	addresses, err := read()
+	if err != nil {
+		return nil, err
 	}
-	list = eth.NewAddressList(addresses)
-	t.lists.Add(digest, list)
+	list := eth.NewAddressList(addresses)
+	t.lists.Add(name, list)
 	return list, nil
 }

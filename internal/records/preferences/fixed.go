@@ -26,7 +26,7 @@ func (t *Table) Fix(ctx context.Context, slot auction.Slot, proposer auction.Pub
 	terms, _ := eth.DecodeTerms(entry[fixedHeadSize:])
 	var err error
 	if terms.Filtered {
-		terms.Avoided, err = t.edition(ctx, auction.Hash(entry[keySize:]))
+		terms.Avoided, err = t.edition(ctx, auction.Hash(entry[keySize:]), unpaid)
 	}
 	return &terms, err
 }
@@ -44,7 +44,7 @@ func (t *Table) offerTerms(ctx context.Context, slot auction.Slot, proposer auct
 	var digest auction.Hash
 	if terms.Filtered {
 		var list *eth.AddressList
-		if list, digest, err = t.avoidedBy(ctx, proposer, held); err == nil && digest == (auction.Hash{}) {
+		if list, digest, err = t.avoidedBy(ctx, proposer, held, unpaid); err == nil && digest == (auction.Hash{}) {
 			digest, err = t.putEdition(ctx, list.All)
 		}
 		if err != nil {

@@ -35,14 +35,14 @@ type Table struct {
 	logger *slog.Logger
 	group  *replicated.Group
 	heard  heard
-	lists  *lru.Cache[auction.Hash, *eth.AddressList]
+	lists  *lru.Cache[listName, *eth.AddressList]
 }
 
 // Open fills in the table's name and rules. Now gives the slot in progress.
 func Open(now func() auction.Slot, config replicated.Config) (*Table, error) {
 	config.Name, config.Format, config.Key, config.Merge, config.Remember = "preferences", format, keyOf, merge, remembered
 	t := &Table{now: now, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), group: cmp.Or(config.Group, new(replicated.Group)), heard: heard{byKey: map[string][]byte{}}}
-	t.lists = lru.NewCache[auction.Hash, *eth.AddressList](recentLists)
+	t.lists = lru.NewCache[listName, *eth.AddressList](recentLists)
 	config.Group, config.Load, config.Offered = t.group, t.Heed, t.Heed
 	config.Index = t.logTrace
 	var err error

@@ -1,6 +1,7 @@
 package preferences
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -78,6 +79,26 @@ func TestASignedFilterKeepsTheAddressesThatItWasSignedFor(t *testing.T) {
 
 	require.NoError(t, setBy(t.Context(), "signature", tables[0], filtering, noon.Add(time.Second)))
 	requireAvoided(t, tables[5], 6, eth.Address{3})
+}
+
+func TestReadersOfASignedFilterShareOneListThatTheFirstPaysFor(t *testing.T) {
+	_, tables := openAll(t)
+	setList(t, tables[0], eth.Address{1})
+	require.NoError(t, setBy(t.Context(), "signature", tables[0], filtering, noon))
+	setList(t, tables[0], eth.Address{2})
+	reader := tables[5]
+	held, err := reader.Lookup(t.Context(), stampKeys(validator))
+	require.NoError(t, err)
+	_, _, err = reader.avoidedBy(t.Context(), validator, held, func(context.Context, time.Duration) error { return context.Canceled })
+	require.ErrorIs(t, err, context.Canceled)
+	require.Zero(t, reader.lists.Len(), "a list was built for a reader that had not paid")
+
+	first, err := reader.AvoidedBy(t.Context(), validator)
+	require.NoError(t, err)
+	require.Equal(t, []eth.Address{{1}, {2}}, first.All)
+	second, err := reader.AvoidedBy(t.Context(), validator)
+	require.NoError(t, err)
+	require.Same(t, first, second)
 }
 
 func TestTermsThatWereSignedAtAnEarlierReleaseAreKeptToo(t *testing.T) {

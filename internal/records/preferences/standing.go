@@ -68,24 +68,31 @@ func (r Request) covers() func(record []byte) bool {
 	return func(record []byte) bool { return bytes.Equal(valueOf(record), digest[:]) }
 }
 
+func (r Request) refuse(others []auction.PublicKey) error {
+	return auction.Refuse(web.Unauthorized, "set the terms of %d of %d validators: no operator has issued this token for %s",
+		len(r.Validators)-len(others), len(r.Validators), others[0])
+}
+
+// ScreenToken refuses a stranger's request before it costs much, such as a read at the voters for each of its keys.
+func (t *Table) ScreenToken(ctx context.Context, r Request) error {
+	covers, first := r.covers(), keysOf(token, r.Validators[:min(len(r.Validators), stageSize)])
+	if len(first) == 0 || slices.ContainsFunc(first, func(key []byte) bool { return covers(t.held(key)) }) {
+		return nil
+	}
+	record, err := t.lookUp(ctx, first[0])
+	if err == nil && !covers(record) {
+		return r.refuse(r.Validators)
+	}
+	return err
+}
+
 // SetTerms stores on a quorum the terms of the validators for which the token was issued, and refuses if there are others, or any has signed other terms.
 func (t *Table) SetTerms(ctx context.Context, r Request, now time.Time) error {
 	if len(r.Validators) == 0 {
 		return nil
 	}
-	covers := r.covers()
-	refuse := func(others []auction.PublicKey) error {
-		return auction.Refuse(web.Unauthorized, "set the terms of %d of %d validators: no operator has issued this token for %s",
-			len(r.Validators)-len(others), len(r.Validators), others[0])
-	}
-	// A stranger's batch must not cost the voters a read for each of its keys.
-	first := keysOf(token, r.Validators[:min(len(r.Validators), stageSize)])
-	if !slices.ContainsFunc(first, func(key []byte) bool { return covers(t.held(key)) }) {
-		if record, err := t.lookUp(ctx, first[0]); err != nil {
-			return err
-		} else if !covers(record) {
-			return refuse(r.Validators)
-		}
+	if err := t.ScreenToken(ctx, r); err != nil {
+		return err
 	}
 	value, err := t.encodeTerms(ctx, &r.Terms)
 	if err != nil {
@@ -111,7 +118,7 @@ func (t *Table) SetTerms(ctx context.Context, r Request, now time.Time) error {
 	} else if lapsed.Load() {
 		return errLapsed
 	} else if all := slices.Concat(others...); len(all) > 0 {
-		return refuse(all)
+		return r.refuse(all)
 	} else if all := slices.Concat(signers...); len(all) > 0 {
 		return auction.Refuse(SignedTerms, "set the terms of %d of %d validators: %s has signed its terms, or set them at v0.6.0 before this token was issued, so only its signature changes them",
 			len(r.Validators)-len(all), len(r.Validators), all[0])
