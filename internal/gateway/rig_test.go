@@ -142,6 +142,7 @@ func (r *relay) Ready() error                { return r.tops.Ready() }
 func (r *relay) Serves(key auction.Key) bool { return r.tops.Serves(key) }
 
 func (r *relay) TurnedAway(*ingest.Offer, error) { r.turnedAway.Add(1) }
+func (*relay) WhyUnheard(*ingest.Offer) error    { return nil }
 func (*relay) Holding(*ingest.Offer) func()      { return func() {} }
 func (*relay) Duties() ([]ingest.Duty, error)    { return []ingest.Duty{{Slot: slot}}, nil }
 

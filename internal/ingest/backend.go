@@ -39,6 +39,8 @@ type Backend interface {
 	// Bid takes offers in without waiting for their answers. It keeps the
 	// offers, but not the slice.
 	Bid(context.Context, ...*Offer)
+	// WhyUnheard returns the reason, if any, to turn a replaceable bid away before its signature is checked.
+	WhyUnheard(*Offer) error
 	// TurnedAway notes a bid that was refused before it could be offered. It has no Fetch or Answer.
 	TurnedAway(*Offer, error)
 	// Holding notes a bid that will be offered or turned away later. Neither it, done nor TurnedAway blocks.

@@ -67,6 +67,7 @@ func (*fakeBackend) Verdicts(context.Context, auction.Slot, auction.Hash, auctio
 }
 
 func (*fakeBackend) TurnedAway(*ingest.Offer, error) {}
+func (*fakeBackend) WhyUnheard(*ingest.Offer) error  { return nil }
 func (*fakeBackend) Holding(*ingest.Offer) func()    { return func() {} }
 
 func (b *fakeBackend) Bid(ctx context.Context, offers ...*ingest.Offer) {

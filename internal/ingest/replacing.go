@@ -131,8 +131,11 @@ func (s *session) turnAway(err error, offer *Offer) {
 	offer.Answer(err)
 }
 
-// checkSignature fetches an offer whose trace has none.
+// checkSignature spends nothing on an offer that would be refused anyway. It fetches one whose trace has no signature.
 func (s *session) checkSignature(ctx context.Context, offer *Offer) error {
+	if err := s.api.backend.WhyUnheard(offer); err != nil {
+		return err
+	}
 	if offer.SignedLast() {
 		ctx, cancel := context.WithTimeout(ctx, signatureLimit)
 		defer cancel()

@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -12,8 +11,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/inbox"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
-	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 )
 
@@ -34,9 +33,10 @@ type driver struct {
 
 	offering sync.Mutex
 
-	// inbox has the messages of the batches of packets that are being read.
+	// inbox has the messages of the packets that have been read.
 	inboxMu sync.Mutex
-	inbox   []node.Received
+	inbox   inbox.Inbox
+	backlog backlog
 
 	// served has the bids whose headers have left since the node's last event.
 	servedMu sync.Mutex
@@ -104,53 +104,52 @@ func (d *driver) takeServed() (bids []*auction.Bid) {
 	return bids
 }
 
-// post leaves a peer's message for readInbox.
-func (d *driver) post(m node.Received) {
+// post leaves a peer's message for readInbox. It has waited so long already.
+func (d *driver) post(m node.Received, waited time.Duration) {
+	arrived := d.now().Mono - waited
 	d.inboxMu.Lock()
 	defer d.inboxMu.Unlock()
-	d.inbox = append(d.inbox, m)
+	d.inbox.Add(m, arrived)
 }
 
-// readInbox gives the node the posted messages in one turn of the lock. With full cores each turn
-// can take milliseconds to come, so a turn for each message would let them pile up for seconds.
-// Pulls go last, so that a relay which is behind shows its news first, and its replies have that too.
-func (d *driver) readInbox(catchUp func()) {
+func (d *driver) nextPosted(now time.Duration) (m node.Received, found bool) {
 	d.inboxMu.Lock()
-	messages := d.inbox
-	d.inbox = nil
-	d.inboxMu.Unlock()
-	if len(messages) == 0 {
-		return
+	defer d.inboxMu.Unlock()
+	m, waited, found := d.inbox.Next(now)
+	d.backlog.note(waited, now)
+	return m, found
+}
+
+func (d *driver) hasPosted() bool {
+	d.inboxMu.Lock()
+	defer d.inboxMu.Unlock()
+	return d.inbox.Len() > 0
+}
+
+// readInbox gives the node posted messages for one turn of the lock, and reports whether any are left.
+// With full cores each turn can take milliseconds to come, so a turn for each message would let them pile up for seconds.
+func (d *driver) readInbox(catchUp func()) (more bool) {
+	if !d.hasPosted() {
+		return false
 	}
-	slices.SortStableFunc(messages, func(a, b node.Received) int { return placeInBatch(a) - placeInBatch(b) })
 	catchUp() // a reply vouches for this relay's view of the chain
 	d.inspect(func(epochs *membership.Epochs, now node.Time) {
-		for i, m := range messages {
-			if i > 0 {
-				now = d.begin()
+		epochs.Burst()
+		for range inbox.Turn {
+			m, found := d.nextPosted(now.Mono)
+			if !found {
+				break
 			}
-			effects := epochs.Step(now, m)
-			due := i == len(messages)-1 || slices.ContainsFunc(effects, isMoreThanASend)
-			if d.dispatch(effects); due {
+			if effects := epochs.Step(now, m); len(effects) > 0 { // a client may hear of one, and then look in the snapshot
+				d.dispatch(effects)
 				d.publish(epochs.Snapshot())
 			}
+			now = d.begin()
 		}
+		d.dispatch(epochs.EndBurst())
+		d.publish(epochs.Snapshot())
 	})
-}
-
-func placeInBatch(m node.Received) int {
-	if under, ok := m.Message.(*message.Under); ok {
-		if _, isPull := under.Inner.(*message.Pull); isPull {
-			return 1
-		}
-	}
-	return 0
-}
-
-// isMoreThanASend is true of any effect that a client might hear of, and then look for in the snapshot.
-func isMoreThanASend(effect host.Effect) bool {
-	_, isSend := effect.(host.Send)
-	return !isSend
+	return d.hasPosted()
 }
 
 // inspect runs a function under the lock. The clocks are read there too, so that

@@ -8,6 +8,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -46,6 +48,20 @@ func (m measured) Bid(ctx context.Context, offers ...*ingest.Offer) {
 		}
 	}
 	m.Relay.Bid(ctx, offers...)
+}
+
+// WhyUnheard leaves a relay that has just started to wait as Bid does.
+func (m measured) WhyUnheard(offer *ingest.Offer) (err error) {
+	if m.builders.Ready() != nil || !m.waiver.IsSettled() {
+		return nil
+	}
+	m.driver.offer(func(l *membership.Epochs, now node.Time) {
+		err = asError(l.WhyUnheard(now, node.Offer{Key: offer.Trace.Key(), Rank: offer.Trace.Rank(), ParentRoot: offer.ParentRoot}))
+	})
+	if err != nil {
+		m.metrics.Bid.Observe(time.Now(), &err)
+	}
+	return err
 }
 
 func (m measured) TurnedAway(offer *ingest.Offer, err error) {

@@ -18,7 +18,7 @@ func (r *Relay) handleMessages() {
 			r.messages.Receive(from, m)
 		}
 	})
-	r.transport.AfterBatch(func() { r.driver.readInbox(r.beacon.CatchUp) })
+	r.transport.AfterBatch(func() (more bool) { return r.driver.readInbox(r.beacon.CatchUp) })
 }
 
 func (r *Relay) transmit(to roster.RelayID, data []byte, redundant bool) {
@@ -34,7 +34,7 @@ func (r *Relay) transmit(to roster.RelayID, data []byte, redundant bool) {
 
 func (r *Relay) receive(from roster.RelayID, m message.Message) {
 	if r.refounding.unheard.Load() == nil {
-		r.driver.post(node.Received{From: from, Message: m})
+		r.driver.post(node.Received{From: from, Message: m}, r.transport.Behind())
 	}
 }
 

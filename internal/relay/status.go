@@ -78,8 +78,10 @@ func (r *Relay) status() status.Status {
 	})
 	left, fetched := r.repairer.Outlook()
 	s.Refill = status.Refill{SecondsLeft: left.Seconds(), FetchedBytes: fetched}
+	waited, shed := r.driver.behind()
+	s.Backlog = status.InMillis(waited)
 	s.Archive = r.archiveStatus()
-	s.Disk, s.Counters, s.Drops = r.diskStatus(), r.counters(protocol.Counts), r.drops()
+	s.Disk, s.Counters, s.Drops = r.diskStatus(), r.counters(protocol.Counts, shed), r.drops()
 	return s.Judged(r.Ready())
 }
 
@@ -145,7 +147,7 @@ func (r *Relay) diskStatus() status.Disk {
 	return disk
 }
 
-func (r *Relay) counters(counts node.Counts) map[string]uint64 {
+func (r *Relay) counters(counts node.Counts, shed uint64) map[string]uint64 {
 	links, transfers := r.transport.Stats(), r.payloads.Stats()
 	return map[string]uint64{
 		"offers":                  counts.Offers,
@@ -156,6 +158,7 @@ func (r *Relay) counters(counts node.Counts) map[string]uint64 {
 		"saved":                   counts.Saved,
 		"gossip_packets_sent":     links.ControlPacketsSent,
 		"cross_region_bytes_sent": links.CrossRegionBytesSent,
+		"peer_messages_shed":      shed,
 		"packets_rejected":        links.PacketsRejected,
 		"bulk_repairs":            links.BulkRepairs,
 		"piece_asks":              transfers.Refetches,

@@ -80,6 +80,15 @@ func (a *Admission) whyOver(key auction.Key) *auction.Refusal {
 	return a.whyLate(key.Slot, a.Now)
 }
 
+// WhyUnheard returns the reason, if any, to refuse a replacement before its signature is checked. None of them says that it has lowered a bid.
+func (a *Admission) WhyUnheard(offer *Offer) *auction.Refusal {
+	key := a.place(offer)
+	if over := a.whyOver(key); over != nil || !a.isCutOff(key.Slot) {
+		return over
+	}
+	return a.config.Gossip.WhyStale()
+}
+
 func (a *Admission) isReplaced(offer *Offer) bool {
 	return offer.Sequence != 0 && a.config.Lanes.IsReplaced(offer.Key, &offer.Rank, offer.Sequence)
 }

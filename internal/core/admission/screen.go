@@ -16,7 +16,7 @@ const (
 	earlyLimit = lanes.ParentPatience
 	waitLimit  = 3 * time.Second
 	// cutOffLimit is how stale a relay may be and still try to save bids.
-	cutOffLimit = time.Second
+	cutOffLimit = lanes.CutOffLimit
 )
 
 // The usual refusals are made once, so that they allocate nothing.
@@ -143,10 +143,14 @@ func (a *Admission) whyShut(key auction.Key) *auction.Refusal {
 		return c.Gossip.WhyAbandoned(key)
 	case c.Claimed(key):
 		return slotClaimed
-	case a.Now-c.Gossip.FreshAt(key.Slot) > cutOffLimit:
+	case a.isCutOff(key.Slot):
 		return c.Gossip.WhyStale()
 	}
 	return nil
+}
+
+func (a *Admission) isCutOff(slot auction.Slot) bool {
+	return a.Now-a.config.Gossip.FreshAt(slot) > cutOffLimit
 }
 
 // placeEarly queues the offers that came before their auction opened, if it now has.

@@ -52,7 +52,7 @@ func sizeOfLanes(state *message.State) (size int) {
 	}
 	for _, cuts := range state.Cuts {
 		for _, batch := range cuts.Batches {
-			size += len(batch.Cuts)
+			size += max(len(batch.Cuts), 1)
 		}
 	}
 	return size

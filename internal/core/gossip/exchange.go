@@ -17,7 +17,16 @@ import (
 const maxLacks = 8
 
 func (g *Gossip) pull(from host.Route) {
-	g.host.SendExactly(from, g.pullOf(from.Peer, g.depthFor(from.Peer)))
+	if g.mayPull(from) {
+		g.host.SendExactly(from, g.pullOf(from.Peer, g.depthFor(from.Peer)))
+	}
+}
+
+// pullMissed follows news of a bid that this relay has not heard of.
+func (g *Gossip) pullMissed(from host.Route) {
+	if g.mayPull(from) {
+		g.host.Send(from, g.pullOf(from.Peer, register.AllSteps))
+	}
 }
 
 // depthFor is every step for a follower wherever it pulls from, since it takes its proof from there too.
@@ -67,6 +76,9 @@ func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
 		return
 	}
 	state := g.describe(pull, to.Peer, pull.Depth)
+	if !g.isWorthSending(to.Peer, pull, state) {
+		return
+	}
 	g.noteReply(to, pull, state)
 	state.Notices = g.host.Notices.PageFor(pull.Notices)
 	for i := range state.Freshness {
@@ -186,6 +198,7 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 	if state.Asked.Boot != h.Boot || state.WrittenAfter() > h.Now {
 		return
 	}
+	g.unanswered.answered(from.Peer, state.Asked.At)
 	complete := g.mergeNotices(from, state.Notices)
 	g.mergeState(from.Peer, state)
 	g.heardLanes(from.Peer, state)
@@ -194,7 +207,7 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 	unknown := g.mergeNamed(state.Named...)
 	g.Visibility.Absorb(&state.Progress.Words)
 	if unknown {
-		h.Send(from, g.pullOf(from.Peer, register.AllSteps)) // its Valid or its push was lost
+		g.pullMissed(from) // its Valid or its push was lost
 	}
 	g.supply(from, state.Lacked)
 	switch {

@@ -111,9 +111,11 @@ func (f *follower) pullSources(after time.Duration) {
 	for i := range f.inUse() {
 		s := &f.sources[i]
 		if h.Now >= s.pulledAt+after {
-			pull := f.pullOf(s.id, f.depthFor(s.id))
-			pull.Patient, s.pulledAt = s == f.feeder(), h.Now
-			h.SendExactly(host.Direct(s.id), pull)
+			if s.pulledAt = h.Now; f.mayPull(host.Direct(s.id)) {
+				pull := f.pullOf(s.id, f.depthFor(s.id))
+				pull.Patient = s == f.feeder()
+				h.SendExactly(host.Direct(s.id), pull)
+			}
 		}
 		h.WakeAt(s.pulledAt + f.feedOverdue())
 	}

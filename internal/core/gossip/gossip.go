@@ -74,7 +74,9 @@ type Gossip struct {
 	// hurriedAt is when it last polled for proof. It has been after the moment wanted since wantedAt.
 	hurriedAt, wanted, wantedAt time.Duration
 	// wanting are the peers' pulls that wait for proof.
-	wanting []heldPull
+	wanting    []heldPull
+	unanswered unanswered
+	unheard    map[roster.RelayID]unheard
 }
 
 // New returns a relay's gossip, which is fresh for nothing. It feeds the clock with samples.
@@ -82,7 +84,7 @@ func New(h *host.Host, w *window.Window, clock *netclock.Clock, parts Parts) *Go
 	h.TimeDoubt = clock.Doubt
 	g := &Gossip{
 		host: h, window: w, clock: clock, parts: parts, raisedAt: freshness.Never, burstUntil: freshness.Never,
-		hurriedAt: freshness.Never, wantedAt: freshness.Never,
+		hurriedAt: freshness.Never, wantedAt: freshness.Never, unanswered: unanswered{}, unheard: map[roster.RelayID]unheard{},
 		Visibility: visibility.New(h, w), freshness: freshness.NewTable(h.Roster), tips: tips.NewTable(h.Roster, h.Self.ID),
 		informed:   newInformed(),
 		laneGossip: laneGossip{lanesHeard: map[roster.RelayID]lanesHeard{}},

@@ -23,6 +23,9 @@ type heldPull struct {
 }
 
 func (v *voter) pullPatiently(from host.Route) {
+	if !v.mayPull(from) {
+		return
+	}
 	pull := v.pullOf(from.Peer, register.TopStep)
 	pull.Patient = true
 	v.host.SendExactly(from, pull)

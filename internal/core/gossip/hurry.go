@@ -61,6 +61,9 @@ func (g *Gossip) polledSince() time.Duration {
 }
 
 func (g *Gossip) pullFor(moment time.Duration, from host.Route) {
+	if !g.mayPull(from) {
+		return
+	}
 	pull := g.pullOf(from.Peer, g.depthFor(from.Peer))
 	pull.Patient, pull.Wants = pull.Depth == register.TopStep, &moment
 	g.host.Send(from, pull)

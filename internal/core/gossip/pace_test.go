@@ -20,6 +20,7 @@ func TestAStaleVoterDoesNotHurryIfTheCoresAreToBlame(t *testing.T) {
 			n.do(0, func(r *relay) {
 				r.host.Peers.Refresh(message.Answers|r.host.Peers.Prompt(n.now), n.now)
 				r.host.Peers.Woke(n.now, n.now-late)
+				clear(r.unanswered) // that bound would hide the pace
 				r.Hurry(time.Hour)
 				round = r.round()
 			})

@@ -24,6 +24,6 @@ func (g *Gossip) OnRaised(from host.Route, m *message.Raised) {
 	if r := g.window.Record(m.ID); r != nil {
 		g.Merge(r.Bid.Marked(m.Raises), m.VisibleAt, m.Holders)
 	} else {
-		g.host.Send(from, g.pullOf(from.Peer, register.AllSteps))
+		g.pullMissed(from)
 	}
 }

@@ -121,3 +121,12 @@ func (h *Host) SendPayload(to Route, ref auction.Ref, m message.Message, urgency
 func (h *Host) RoundTripTo(peer roster.RelayID) time.Duration {
 	return h.Peers.RoundTrip(h.Roster.RegionOf(peer))
 }
+
+// longestRetry leaves a question two tries in the life of a vote.
+const longestRetry = VoteLifetime / 2
+
+// Retry returns when to repeat a question that has been asked so many times before this, and arranges a tick for then.
+// The wait allows for the network's queues. A first loss says little, but after the second each wait is twice the last.
+func (h *Host) Retry(usual time.Duration, asked int) time.Duration {
+	return h.After(max(min(usual<<min(max(asked-1, 0), 8), longestRetry), usual+h.Peers.Queueing()))
+}

@@ -27,6 +27,8 @@ const (
 	reviewBeat = 10 * time.Millisecond
 	// overdueBeat gathers the cuts that only answers wait for, since each round costs every voter a checkpoint.
 	overdueBeat = 50 * time.Millisecond
+	// lateBeat is the longest for which a round gathers cuts while earlier rounds are late.
+	lateBeat = 200 * time.Millisecond
 	// retrySlack is how much longer than the links explain a round may take, and roundLimit when it is given up.
 	retrySlack, roundLimit = 60 * time.Millisecond, 2 * time.Second
 )
@@ -36,6 +38,7 @@ type round struct {
 	message.Cuts
 	votes           host.Votes
 	started, nextAt time.Duration
+	tries           int
 	// waiting are told whether it won.
 	waiting []func(won bool)
 }
@@ -52,7 +55,8 @@ func (k *Keeper) Tick() {
 	if slices.ContainsFunc(k.attended, func(l *lane) bool { return len(l.owed)+len(l.refusals) > 0 }) {
 		k.WakeAt(k.nextReview)
 	}
-	k.rounds = slices.DeleteFunc(k.rounds, k.supervise)
+	gap := k.gap()
+	k.rounds = slices.DeleteFunc(k.rounds, func(r *round) bool { return k.supervise(r, gap) })
 }
 
 func (k *Keeper) review() {
@@ -216,21 +220,38 @@ func (k *Keeper) cut(step *auction.Bid) *round {
 	return k.rounds[at]
 }
 
-func (k *Keeper) supervise(r *round) (finished bool) {
+func (k *Keeper) supervise(r *round, gap time.Duration) (finished bool) {
 	switch {
 	case !k.Due(r.nextAt):
 		return false
 	case k.Now-r.started > roundLimit:
 		k.end(r, false)
 		return true
+	case r.votes == nil && k.Now > k.lastAsked && !k.Due(k.lastAsked+gap):
+		return false // it goes on gathering
+	case r.votes == nil:
+		r.votes, k.lastAsked = host.Votes{}, k.Now
+		for i := range r.Cuts.Cuts {
+			r.Cuts.Cuts[i].VisibleAt = max(r.Cuts.Cuts[i].VisibleAt, k.node.CutStamp())
+		}
 	}
-	ask, retry := r.Cuts, r.votes != nil
-	if ask.Asked = k.Stamp(); !retry {
-		r.votes = host.Votes{}
-	}
-	k.Canvass(&ask, r.votes.Unexpired(k.Now), retry)
-	r.nextAt = k.After(k.Peers.MajorityRoundTrip(k.Now) + retrySlack)
+	ask := r.Cuts
+	ask.Asked = k.Stamp()
+	k.Canvass(&ask, r.votes.Unexpired(k.Now), r.tries > 0)
+	r.tries, r.nextAt = r.tries+1, k.Retry(k.Peers.MajorityRoundTrip(k.Now)+retrySlack, r.tries)
 	return false
+}
+
+// gap returns how far apart rounds start. Each costs every voter about as much however many cuts it has,
+// so the later the votes, the fewer rounds there are.
+func (k *Keeper) gap() time.Duration {
+	gap := k.Peers.Queueing()
+	for _, r := range k.rounds {
+		if r.tries > 1 {
+			gap = max(gap, (k.Now-r.started)/4)
+		}
+	}
+	return min(gap, lateBeat)
 }
 
 func (k *Keeper) end(r *round, won bool) {
@@ -260,12 +281,27 @@ func (k *Keeper) Receive(from host.Route, m message.Message) {
 		k.onLowered(m)
 	case *message.Cuts:
 		k.node.MergeCuts(&message.Batches{Key: m.Key, Batches: []message.Batch{{Origin: m.Asked.Boot, Number: m.Number, Cuts: m.Cuts}}})
-		if m.Key.Slot >= k.window.Oldest() && k.node.Vote(m.Key.Slot) {
+		if m.Key.Slot >= k.window.Oldest() && k.vote(m) {
 			k.Send(from, &message.CutVote{Asked: m.Asked, Round: m.Round})
 		}
 	case *message.CutVote:
 		k.onVote(from.Peer, m)
 	}
+}
+
+type roundName struct{ origin, round uint64 }
+
+// vote needs no second checkpoint for a round that is repeated.
+func (k *Keeper) vote(m *message.Cuts) bool {
+	name, slot := roundName{m.Asked.Boot, m.Round}, m.Key.Slot
+	if _, repeated := k.votedFor[name]; repeated {
+		return k.node.MayVote(slot)
+	}
+	if !k.node.Vote(slot) {
+		return false
+	}
+	k.votedFor[name] = slot
+	return true
 }
 
 func (k *Keeper) onVote(voter roster.RelayID, vote *message.CutVote) {

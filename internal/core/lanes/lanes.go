@@ -46,6 +46,8 @@ type Node interface {
 	CutStamp() time.Duration
 	// Vote reports whether this relay may vote in a slot, and if so notes that it has.
 	Vote(auction.Slot) bool
+	// MayVote only reports that.
+	MayVote(auction.Slot) bool
 	MayTakeBids(auction.Slot) bool
 	// FreshAt returns the time before which this relay has all that a quorum had stored for a slot.
 	FreshAt(auction.Slot) time.Duration
@@ -87,7 +89,11 @@ type Keeper struct {
 	// issued counts this relay's batches on each parent.
 	issued                  map[auction.Key]uint64
 	nextReview, nextOverdue time.Duration
-	heeded                  notices.Place
+	// lastAsked is when a round last began to ask for votes.
+	lastAsked time.Duration
+	// votedFor has the slots of the rounds that this voter's checkpoint holds.
+	votedFor map[roundName]auction.Slot
+	heeded   notices.Place
 	// seenAt has when each step was first found at the top of its lane.
 	seenAt map[*auction.Bid]time.Duration
 
@@ -127,6 +133,7 @@ func New(h *host.Host, w *window.Window, node Node) *Keeper {
 	return &Keeper{
 		Host: h, window: w, node: node, lanes: map[auction.PublicKey][]*lane{}, issued: map[auction.Key]uint64{},
 		seenAt: map[*auction.Bid]time.Duration{}, unanswered: map[host.RequestID]*replacement{}, nextReview: h.Now, nextOverdue: h.Now,
+		lastAsked: h.Now - lateBeat, votedFor: map[roundName]auction.Slot{},
 	}
 }
 
@@ -262,6 +269,7 @@ func (k *Keeper) Forget() {
 	oldest := k.window.Oldest()
 	maps.DeleteFunc(k.seenAt, func(bid *auction.Bid, _ time.Duration) bool { return bid.Key.Slot < oldest })
 	maps.DeleteFunc(k.issued, func(key auction.Key, _ uint64) bool { return key.Slot < oldest })
+	maps.DeleteFunc(k.votedFor, func(_ roundName, slot auction.Slot) bool { return slot < oldest })
 	isPast := func(l *lane) bool { return l.key.Slot < oldest }
 	k.drop(isPast)
 	for builder := range k.lanes {

@@ -19,6 +19,9 @@ const maxDeclined = 1024
 // ParentPatience is how long a bid waits for its parent to be announced.
 const ParentPatience = 500 * time.Millisecond
 
+// CutOffLimit is how stale a relay may be and still take bids. Past it, it seeks no ceilings either: a refusal would cost more than a bid.
+const CutOffLimit = time.Second
+
 func isAbove(a, b *auction.Rank) bool { return bytes.Compare(a.Value[:], b.Value[:]) > 0 }
 
 // refusal is a final answer that waits, since its builder will not send the offer again.
@@ -110,7 +113,7 @@ func (k *Keeper) disown(l *lane) {
 		}
 		return true
 	})
-	if k.takesCeilings(l) {
+	if k.takesCeilings(l) && k.Now-k.node.FreshAt(l.key.Slot) <= CutOffLimit {
 		k.seek(l, wanted)
 	}
 }

@@ -148,8 +148,8 @@ type Epochs struct {
 	strangerAt time.Duration
 	// founded is set once the network is known to have run. Until then its first roster is only a draft.
 	founded, unsaved, changed bool
-	// voted is set if the event in hand has outdated the checkpoint.
-	voted bool
+	// voted is set if the events in hand have outdated the checkpoint.
+	voted, bursting bool
 	// saving is what the Save under way holds, by epoch.
 	saving    map[*epoch]node.Durable
 	retrySave time.Duration
@@ -318,6 +318,21 @@ func (l *Epochs) take(t *epoch, effects []host.Effect) {
 	}
 }
 
+// Burst is for events that come one upon another, so that their votes share a checkpoint. Until it is ended, Step keeps
+// back messages, unless some other effect follows them.
+func (l *Epochs) Burst() { l.bursting = true }
+
+// EndBurst returns the effects that were kept back.
+func (l *Epochs) EndBurst() []host.Effect {
+	l.bursting = false
+	return l.flush()
+}
+
+func isMoreThanASend(effect host.Effect) bool {
+	_, isSend := effect.(host.Send)
+	return !isSend
+}
+
 // finish acts on whatever the event has changed about the rosters.
 func (l *Epochs) finish() []host.Effect {
 	if l.unsaved {
@@ -333,6 +348,13 @@ func (l *Epochs) finish() []host.Effect {
 	l.noteRecovered()
 	l.noteRisen()
 	l.askForReview()
+	if l.bursting && !slices.ContainsFunc(l.effects, isMoreThanASend) {
+		return nil
+	}
+	return l.flush()
+}
+
+func (l *Epochs) flush() []host.Effect {
 	if l.voted {
 		l.voted = false
 		l.effects = slices.Insert(l.effects, 0, host.Effect(l.checkpoint()))

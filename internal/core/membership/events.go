@@ -157,6 +157,14 @@ func (l *Epochs) HasLane(builder auction.PublicKey) bool {
 	return false
 }
 
+// WhyUnheard asks the node that would be given a replacement.
+func (l *Epochs) WhyUnheard(now node.Time, offer node.Offer) *auction.Refusal {
+	if t := l.serving(max(offer.Key.Slot, l.oldest)); t.decided() && t.node != nil {
+		return t.node.WhyUnheard(now, offer)
+	}
+	return nil
+}
+
 // Snapshot returns the winners of the node that serves the newest auction, as of the latest event.
 func (l *Epochs) Snapshot() *headers.Snapshot {
 	if t := l.serving(l.newest()); t.decided() && t.node != nil {

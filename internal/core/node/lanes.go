@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -22,6 +23,8 @@ func (v forLanes) Vote(slot auction.Slot) bool {
 	}
 	return v.n.vote(slot)
 }
+
+func (v forLanes) MayVote(slot auction.Slot) bool { return v.n.mayVote(slot) }
 
 func (v forLanes) FreshAt(slot auction.Slot) time.Duration { return v.n.gossip.FreshAt(slot) }
 
@@ -44,3 +47,9 @@ func (n *Node) grounds(bid *auction.Bid) delivery.Grounds {
 
 // HasLane reports whether a builder has sent a replaceable bid to an auction that is not over.
 func (n *Node) HasLane(builder auction.PublicKey) bool { return n.lanes.HasLane(builder) }
+
+// WhyUnheard returns the reason, if any, to refuse a replacement before its signature is checked.
+func (n *Node) WhyUnheard(now Time, offer Offer) *auction.Refusal {
+	n.begin(now)
+	return n.admission.WhyUnheard((*admission.Offer)(&offer))
+}

@@ -37,12 +37,16 @@ func (n *Node) HeardQuorumAt(now Time) time.Duration {
 
 // vote reports whether this relay may vote in a slot, and if so notes that it has.
 func (n *Node) vote(slot auction.Slot) bool {
-	if !n.recovery.MayVote(slot) || !n.handover.MayVote(slot) {
+	if !n.mayVote(slot) {
 		return false
 	}
 	n.handover.Voted(slot)
 	n.outdateCheckpoint()
 	return true
+}
+
+func (n *Node) mayVote(slot auction.Slot) bool {
+	return n.recovery.MayVote(slot) && n.handover.MayVote(slot)
 }
 
 func (n *Node) outdateCheckpoint() {

@@ -17,8 +17,17 @@ type batchName struct{ origin, number uint64 }
 type batches struct {
 	// runs are in order, and never change, since pulls share them.
 	runs []message.Run
-	cuts map[batchName][]message.Cut
+	cuts map[batchName]*heldBatch
 }
+
+type heldBatch struct {
+	cuts []message.Cut
+	// nextSweep is the horizon from which it is next searched for spent cuts. That costs far more than sending them.
+	nextSweep time.Duration
+}
+
+// batchSweep is how often that is.
+const batchSweep = time.Second
 
 // AddBatch notes a batch whose cuts are about to be merged, unless it has been already.
 func (p *Parent) AddBatch(batch message.Batch) (isNew bool) {
@@ -26,9 +35,9 @@ func (p *Parent) AddBatch(batch message.Batch) (isNew bool) {
 	if _, held := b.cuts[name]; held {
 		return false
 	} else if b.cuts == nil {
-		b.cuts = map[batchName][]message.Cut{}
+		b.cuts = map[batchName]*heldBatch{}
 	}
-	b.cuts[name] = batch.Cuts
+	b.cuts[name] = &heldBatch{cuts: batch.Cuts}
 	run := message.Run{Origin: batch.Origin, First: batch.Number, Last: batch.Number}
 	from, _ := slices.BinarySearchFunc(b.runs, run, func(a, b message.Run) int {
 		return cmp.Or(cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.First, b.First))
@@ -58,14 +67,22 @@ func (p *Parent) BatchesBeyond(theirs []message.Run, horizon time.Duration) (mis
 				number = theirs[0].Last
 				continue
 			}
-			name := batchName{run.Origin, number}
-			if isSpent := func(cut message.Cut) bool { return p.isSpent(cut, horizon) }; slices.ContainsFunc(p.batches.cuts[name], isSpent) {
-				p.batches.cuts[name] = slices.DeleteFunc(slices.Clone(p.batches.cuts[name]), isSpent)
-			}
-			missing = append(missing, message.Batch{Origin: run.Origin, Number: number, Cuts: p.batches.cuts[name]})
+			held := p.batches.cuts[batchName{run.Origin, number}]
+			p.sweep(held, horizon)
+			missing = append(missing, message.Batch{Origin: run.Origin, Number: number, Cuts: held.cuts})
 		}
 	}
 	return missing
+}
+
+func (p *Parent) sweep(b *heldBatch, horizon time.Duration) {
+	if horizon < b.nextSweep {
+		return
+	}
+	b.nextSweep = horizon + batchSweep
+	if isSpent := func(cut message.Cut) bool { return p.isSpent(cut, horizon) }; slices.ContainsFunc(b.cuts, isSpent) {
+		b.cuts = slices.DeleteFunc(slices.Clone(b.cuts), isSpent)
+	}
 }
 
 func (p *Parent) isSpent(cut message.Cut, horizon time.Duration) bool {

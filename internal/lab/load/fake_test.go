@@ -102,6 +102,7 @@ func (*fakeNetwork) IsLeaving(auction.PublicKey) bool          { return false }
 func (*fakeNetwork) ConsentsToFirmBids(auction.PublicKey) bool { return false }
 
 func (*fakeNetwork) TurnedAway(*ingest.Offer, error)      {}
+func (*fakeNetwork) WhyUnheard(*ingest.Offer) error       { return nil }
 func (*fakeNetwork) Holding(*ingest.Offer) func()         { return func() {} }
 func (*fakeNetwork) AllowsBuilder(auction.PublicKey) bool { return true }
 func (*fakeNetwork) Duties() ([]ingest.Duty, error)       { return nil, nil }

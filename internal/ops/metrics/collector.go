@@ -31,6 +31,7 @@ func (read statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	out.gauge("slot", "The slot of the newest auction.", float64(s.Slot), nil)
 	out.gauge("staleness_seconds", "Time since the relay last had all that most regions had.", seconds(s.Staleness), nil)
+	out.gauge("backlog_seconds", "The longest that a peer's message has lately waited at this relay.", seconds(&s.Backlog), nil)
 	out.gauge("clock_ahead_seconds", "This relay's clock less the voters' median.", seconds(&s.ClockAhead), nil)
 	out.gauge("skewed_clocks", "Peers whose clocks are out.", float64(len(s.SkewedClocks)), nil)
 	out.gauge("repair_pending", "Copies and audits that await repair.", float64(s.RepairPending), nil)
@@ -61,6 +62,7 @@ func (read statusCollector) Collect(metrics chan<- prometheus.Metric) {
 }
 
 var counterHelp = map[string]string{
+	"peer_messages_shed":      "Peers' messages that were dropped in a backlog, as repeated or too old.",
 	"offers":                  "Bids that came in at this relay.",
 	"uploads":                 "Bids whose payload this relay asked the builder for.",
 	"launches":                "Valid bids that this relay began to replicate.",

@@ -81,6 +81,8 @@ type Status struct {
 	// Staleness is how long ago the relay last had all that most regions had. It is nil if it never has.
 	Staleness *Millis  `json:"staleness_ms"`
 	Regions   []Region `json:"regions"`
+	// Backlog is the longest that a peer's message has waited at this relay in the last few seconds.
+	Backlog Millis `json:"backlog_ms"`
 	// Undeliverable says why a signed block might not reach the chain, so that no header is served.
 	Undeliverable string `json:"undeliverable,omitempty"`
 	// Terms are the settings that every relay should share.

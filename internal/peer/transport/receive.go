@@ -22,13 +22,31 @@ type arrival struct {
 // controlBatch is how many control packets are read at once. If there are backlog of them, the reader is behind.
 const controlBatch, backlog = 128, 32
 
+// maxReadAhead is how many batches may be read before any is answered.
+const maxReadAhead = 64
+
 // receiveControlRuns has the replies to a batch share packets. Bulk never holds them back like that.
+// A queue in the socket is read to its end first, since nothing there can be dropped or go ahead.
 func (t *Transport) receiveControlRuns(runs []udp.Run) {
+	conn, more := t.sockets.conns[controlClass], false
+	if len(runs) > 0 && !runs[0].Arrived.IsZero() {
+		t.behind.Store(int64(max(time.Since(runs[0].Arrived), 0)))
+	}
 	if len(runs) >= backlog {
 		t.controlBehind.Lock()
-		defer t.controlBehind.Unlock()
 	}
-	t.Gather(func() { t.receiveRuns(runs) })
+	t.Gather(func() {
+		t.receiveRuns(runs)
+		if t.readAhead++; len(runs) < controlBatch || t.readAhead >= maxReadAhead || !udp.HasUnread(conn) {
+			t.readAhead, more = 0, t.afterBatch()
+		}
+	})
+	if len(runs) >= backlog {
+		t.controlBehind.Unlock()
+	}
+	for more && !udp.HasUnread(conn) {
+		t.Gather(func() { more = t.afterBatch() })
+	}
 }
 
 // receiveBulkRuns leaves the cores to control packets while those are behind. Payloads
@@ -39,6 +57,8 @@ func (t *Transport) receiveBulkRuns(runs []udp.Run) {
 	t.controlBehind.Lock()
 	t.controlBehind.Unlock() //nolint:staticcheck // it only waits
 	t.receiveRuns(runs)
+	for t.afterBatch() && !udp.HasUnread(t.sockets.conns[bulkClass]) { // the call is the work
+	}
 }
 
 func (t *Transport) receiveRuns(runs []udp.Run) {
@@ -51,9 +71,6 @@ func (t *Transport) receiveRuns(runs []udp.Run) {
 				rejected++
 			}
 		}
-	}
-	if t.afterBatch != nil {
-		t.afterBatch()
 	}
 	t.counters.packetsReceived.Add(received)
 	t.counters.packetsRejected.Add(rejected)

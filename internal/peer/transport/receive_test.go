@@ -27,7 +27,7 @@ func TestBulkWaitsOnlyForABacklogOfControl(t *testing.T) {
 			// endedAt has how many messages had been handled when each batch ended.
 			endedAt = make(chan int64, 2)
 		)
-		b.bob.AfterBatch(func() { endedAt <- handled.Load() })
+		b.bob.AfterBatch(func() bool { endedAt <- handled.Load(); return false })
 		b.bob.Handle(Protocol, func(roster.RelayID, []byte) {
 			if handled.Add(1) > 1 {
 				return

@@ -56,6 +56,7 @@ func openSockets(address string, log *slog.Logger) (sockets, error) {
 		}, nil
 	}
 	s := sockets{conns: [classCount]*net.UDPConn{controlClass: control, bulkClass: bulk}, opened: []io.Closer{control, bulk}}
+	udp.Observe(control)
 	for class, setOptions := range socketOptions {
 		setOptions(s.conns[class])
 		writer, outlet, err := udp.NewOutlet(control, setOptions)

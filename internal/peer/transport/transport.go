@@ -50,7 +50,10 @@ type Transport struct {
 	readingBulk atomic.Bool
 	// controlBehind is held while a batch of control packets is handled that has left others waiting.
 	controlBehind sync.Mutex
-	afterBatch    func()
+	afterBatch    func() (more bool)
+	// readAhead counts the batches of control packets since the last afterBatch.
+	readAhead int
+	behind    atomic.Int64
 }
 
 // Listen binds the port. Nothing is sent or received until Run.
@@ -70,6 +73,7 @@ func Listen(config Config) (*Transport, error) {
 		first:        newLane(),
 		crowd:        newLane(),
 		closed:       make(chan struct{}),
+		afterBatch:   func() bool { return false },
 	}
 	var err error
 	if t.sockets, err = openSockets(config.Listen, t.log); err != nil {
@@ -95,7 +99,11 @@ func (t *Transport) Handle(ch Channel, handler func(from roster.RelayID, msg []b
 }
 
 // AfterBatch sets, before Run, a function to call once the handlers have had all the packets that were read together.
-func (t *Transport) AfterBatch(finish func()) { t.afterBatch = finish }
+// While it reports that it has more to do it is called again, and new packets are read in between.
+func (t *Transport) AfterBatch(finish func() (more bool)) { t.afterBatch = finish }
+
+// Behind returns how long the latest control packet waited to be read, where the system tells.
+func (t *Transport) Behind() time.Duration { return time.Duration(t.behind.Load()) }
 
 // HandleRestart sets, before Run, a quick function to call when a peer turns out to have restarted.
 func (t *Transport) HandleRestart(handler func(roster.RelayID)) { t.onRestart = handler }
