@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/accounts/keystore"
-	"github.com/ethereum/go-ethereum/ethclient"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
@@ -35,7 +34,10 @@ type refillStakeCmd struct {
 	Keystore     string        `and:"unattended" placeholder:"FILE" help:"The wallet's keystore. With it, deposits are sent as they are needed, until the command is stopped."`
 	PasswordFile string        `and:"unattended" placeholder:"FILE" help:"The keystore's password."`
 	DailyLimit   *config.Ether `and:"unattended" name:"daily-limit-eth" placeholder:"ETH" help:"The most to deposit in any 24 hours."`
-	Log          string        `default:"refills.json" placeholder:"FILE" help:"Where the deposits are noted, for that limit."`
+	Log          string        `placeholder:"FILE" help:"A file in which to note the deposits for that limit, besides refills.json in the keystore's folder."`
+
+	// slotLength is zero until the beacon node has answered.
+	slotLength time.Duration
 }
 
 func (c *refillStakeCmd) Help() string {
@@ -46,11 +48,11 @@ func (c *refillStakeCmd) Help() string {
 func (c *refillStakeCmd) Run(ctx context.Context) error {
 	connecting, cancel := context.WithTimeout(ctx, refillPatience)
 	defer cancel()
-	source := refill.Source{Builder: c.builder, Relays: c.Relays, Ask: askMembers, Target: c.Target.Gwei()}
+	source := refill.Source{Builder: c.builder, Relays: c.Relays, Ask: askMembers, Connect: c.connect, Target: c.Target.Gwei()}
 	if _, err := c.builder(); err != nil {
 		return err
 	}
-	execution, err := ethclient.DialContext(connecting, c.Execution)
+	execution, err := refill.Dial(connecting, c.Execution)
 	if err != nil {
 		return fmt.Errorf("--execution: %w", err)
 	}
@@ -58,10 +60,10 @@ func (c *refillStakeCmd) Run(ctx context.Context) error {
 	if source.Execution = execution; c.Keystore != "" {
 		return c.keepFull(ctx, source)
 	}
-	if source.Beacon, err = c.connect(connecting); err != nil {
-		return err
-	}
 	need, err := source.Look(connecting)
+	if err == nil {
+		err = source.CheckCredited(connecting, need)
+	}
 	if err != nil {
 		return err
 	}
@@ -74,10 +76,15 @@ func (c *refillStakeCmd) Run(ctx context.Context) error {
 	return json.NewEncoder(os.Stdout).Encode(need.Deposit(amount))
 }
 
-func (c *refillStakeCmd) connect(ctx context.Context) (*beacon.Client, error) {
+func (c *refillStakeCmd) connect(ctx context.Context) (refill.Beacon, error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	return beacon.Connect(ctx, []string{c.Beacon}, slog.New(slog.DiscardHandler))
+	chain, err := beacon.Connect(ctx, []string{c.Beacon}, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return nil, err
+	}
+	c.slotLength = chain.Network().SlotDuration
+	return chain, nil
 }
 
 func (c *refillStakeCmd) builder() (*config.OnChainBuilder, error) {
@@ -112,18 +119,21 @@ func (c *refillStakeCmd) keepFull(ctx context.Context, source refill.Source) (er
 	if ours, err := c.builder(); err == nil && ours != nil && ours.Wallet != nil && *ours.Wallet != config.Address(key.Address) {
 		return fmt.Errorf("the keystore is that of %s, and the roster's wallet is %s", key.Address, ours.Wallet)
 	}
-	if sender.Log, err = refill.OpenLog(c.Log); err != nil {
+	logs, err := refill.LogsOf(c.Keystore, c.Log)
+	if err != nil {
+		return err
+	}
+	if sender.Log, err = refill.OpenLog(logs...); err != nil {
 		return err
 	}
 	defer sender.Log.Close()
 	sender.Key = key.PrivateKey
 	log := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	for said, pause := "", time.Duration(0); wait.For(ctx, pause); {
-		pause = refillPatience
-		done, err := c.step(ctx, &sender)
-		if sender.Beacon != nil {
-			pause = sender.Beacon.Network().SlotDuration
-		}
+		stepping, cancel := context.WithTimeout(ctx, refillPatience)
+		done, err := sender.Step(stepping)
+		cancel()
+		pause = cmp.Or(c.slotLength, refillPatience/6)
 		if news := fmt.Sprint(done, err); news == said || ctx.Err() != nil {
 			continue
 		} else if said = news; err != nil {
@@ -133,16 +143,4 @@ func (c *refillStakeCmd) keepFull(ctx context.Context, source refill.Source) (er
 		}
 	}
 	return nil
-}
-
-// step connects afresh, so that it learns of a fork that is scheduled while it runs.
-func (c *refillStakeCmd) step(ctx context.Context, sender *refill.Sender) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, refillPatience)
-	defer cancel()
-	chain, err := c.connect(ctx)
-	if err != nil {
-		return "", err
-	}
-	sender.Beacon = chain
-	return sender.Step(ctx)
 }

@@ -14,7 +14,8 @@ type resumeStakeCmd struct {
 
 func (c *resumeStakeCmd) Help() string {
 	return "After a missed payload, no relay bids from the stake until this is run at one of them. " +
-		"Find the cause first, with 'tollgate slot': each time that you resume, one more bid can be lost."
+		"Find the cause first, with 'tollgate slot': each time that you resume, one more bid can be lost. " +
+		"It also accepts any block that took stake and that no relay sold, which ends stake_strayed."
 }
 
 func (c *resumeStakeCmd) Run(ctx context.Context) error {
@@ -24,6 +25,9 @@ func (c *resumeStakeCmd) Run(ctx context.Context) error {
 	}
 	if stake.Resumed {
 		fmt.Printf("Missed payloads up to slot %d are accepted.\n", stake.Missed)
+	}
+	if stake.Accepted > 0 {
+		fmt.Printf("Blocks that took stake and that no relay sold are accepted up to slot %d.\n", stake.Accepted)
 	}
 	fmt.Printf("A quorum has stored that the stake may be bid. It is %s.\n", status.DescribeStake(stake))
 	return nil

@@ -26,8 +26,12 @@ func (r *Relay) changeBuilder(ctx context.Context, c status.BuilderCommand) (sta
 
 func (r *Relay) resumeStake(ctx context.Context, _ struct{}) (onchain.Stake, error) {
 	detail := "the stake had not stopped"
-	if s := r.treasury.Status(); s.Stopped != "" {
+	s := r.treasury.Status()
+	if s.Stopped != "" {
 		detail = s.Stopped
+	}
+	if s.Stray > 0 {
+		detail += fmt.Sprintf("; accepts the stray block of slot %d", s.Stray)
 	}
 	if err := r.sign(ctx, "resume-stake", detail); err != nil {
 		return onchain.Stake{}, err

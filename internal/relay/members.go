@@ -8,16 +8,25 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/records/dataapi"
 )
 
-// members refuses unless the relay is in touch with a quorum, since it could have missed a change.
-func (r *Relay) members() (m dataapi.Members, err error) {
+// whyNotCurrent refuses unless the relay is in touch with a quorum, since it could have missed a change.
+func (r *Relay) whyNotCurrent() error {
 	if err := r.whyNotOpen(); err != nil {
-		return m, err
+		return err
 	}
 	var refusal *auction.Refusal
-	if r.driver.inspect(func(l *membership.Epochs, now node.Time) { refusal = l.Ready(now) }); refusal != nil {
-		return m, refusal
+	r.driver.inspect(func(l *membership.Epochs, now node.Time) { refusal = l.Ready(now) })
+	return asError(refusal)
+}
+
+func (r *Relay) members() (m dataapi.Members, err error) {
+	if err := r.whyNotCurrent(); err != nil {
+		return m, err
 	}
+	balance, recent := r.treasury.Checked() // first, since a stray is noted before the balance that it lowered
 	m = dataapi.Members{Network: r.setup.Roster.Name, Roster: r.publicRoster(r.slotOnSale()), StakeStrayed: r.treasury.Status().Stray > 0}
+	if m.StakeUnchecked = !recent && m.Builder != nil && m.Builder.Wallet != ""; recent {
+		m.StakeChecked = uint64(balance)
+	}
 	if next := r.publicRoster(directory.LastSlot); next.Version > m.Version {
 		m.Next = &next
 	}

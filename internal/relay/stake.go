@@ -3,12 +3,15 @@ package relay
 import (
 	"context"
 	"path/filepath"
+	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/stake"
+	"github.com/tollgate-relay/tollgate/internal/ops/directory"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
 	"github.com/tollgate-relay/tollgate/internal/ops/policy"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
@@ -27,7 +30,26 @@ func (r *Relay) openTreasury() (err error) {
 		Accounts: onchain.NewAccounts(r.onChain, r.beacon, r.stakeBook, self, r.calls, r.log), Simulated: r.simulator != nil, PaymentCap: r.preferences.PaymentCap,
 		MayTrust: r.waiver.IsGiven,
 	}
+	r.treasury.InHand = r.tenuresInHand
 	return err
+}
+
+func (r *Relay) tenuresInHand() (tenures []stake.Tenure, sure bool) {
+	if r.whyNotCurrent() != nil || r.hasOnlyADraft() {
+		return nil, false
+	}
+	rosters := r.rosters.Load()
+	for end := directory.LastSlot + 1; end > 0; {
+		held, inHand := rosters.PolicyIn(end - 1)
+		if !inHand || held.From >= end {
+			break
+		}
+		if tenure, agreed := r.onChain.TenureFrom(held.From); agreed {
+			tenures = slices.Insert(tenures, 0, tenure)
+		}
+		end = held.From
+	}
+	return tenures, r.rosters.Load() == rosters // or a policy may be another roster's
 }
 
 // PaymentTerms implements ingest.Backend.

@@ -50,7 +50,22 @@ func (c *Client) KnowAs(builder auction.PublicKey, key xmss.PublicKey) {
 	c.pqKeys.Store(builder, eth.PQKey(key))
 }
 
+// HearOf takes another relay's word for the key that the chain knows a builder by. Only KnowAs vouches for a key that this relay could sign with.
+func (c *Client) HearOf(builder, name auction.PublicKey) {
+	if name != builder {
+		c.heardKeys.Store(builder, name)
+	}
+}
+
 func (c *Client) builderKeyAt(slot auction.Slot, builder auction.PublicKey) (auction.PublicKey, error) {
+	key, err := c.heldKeyAt(slot, builder)
+	if heard, known := c.heardKeys.Load(builder); known && err != nil {
+		return heard.(auction.PublicKey), nil //nolint:forcetypeassert // only HearOf stores
+	}
+	return key, err
+}
+
+func (c *Client) heldKeyAt(slot auction.Slot, builder auction.PublicKey) (auction.PublicKey, error) {
 	if !c.network.InIzar(slot) {
 		return builder, nil
 	}
@@ -63,7 +78,7 @@ func (c *Client) builderKeyAt(slot auction.Slot, builder auction.PublicKey) (auc
 
 // Builder looks a key up in the head state of a node that is in sync. It fails until the head is in Gloas.
 func (c *Client) Builder(ctx context.Context, key auction.PublicKey) (Builder, error) {
-	key, err := c.builderKeyAt(c.SlotNow(), key)
+	key, err := c.heldKeyAt(c.SlotNow(), key)
 	if err != nil {
 		return Builder{}, err
 	}
@@ -210,5 +225,19 @@ func (c *Client) ChainID(ctx context.Context) (uint64, error) {
 		}
 		err := n.get(ctx, "/eth/v1/config/deposit_contract", &contract)
 		return uint64(contract.ChainID), err
+	})
+}
+
+// HeadBlock reads the head of a node that is in sync. It fails until that is in Gloas.
+func (c *Client) HeadBlock(ctx context.Context) (FinalBlock, error) {
+	return firstAnswer(ctx, c, func(n *node, ctx context.Context) (FinalBlock, error) {
+		if err := n.checkSynced(ctx); err != nil {
+			return FinalBlock{}, err
+		}
+		h, err := n.header(ctx, "head")
+		if err != nil {
+			return FinalBlock{}, err
+		}
+		return n.bidBlock(ctx, c.network, h.root)
 	})
 }

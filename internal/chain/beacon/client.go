@@ -29,8 +29,8 @@ type Client struct {
 
 	network *eth.Network
 	logger  *slog.Logger
-	// pqKeys has builders' post-quantum keys, by their BLS keys.
-	pqKeys sync.Map
+	// pqKeys has builders' post-quantum keys, by their BLS keys, and heardKeys those that only other relays hold.
+	pqKeys, heardKeys sync.Map
 
 	mu    sync.Mutex // guards the feeds' state
 	feeds []*feed    // in order of preference

@@ -15,6 +15,8 @@ import (
 
 const (
 	builderCredentials = 0xb0
+	// MaxBuilderDeposits is how many the contract gives out in a payload. The rest wait in its queue.
+	MaxBuilderDeposits = 64
 	// depositFee covers the contract's fee, which is a few wei unless its queue is crowded. Too little only reverts.
 	depositFee Gwei = 1
 )

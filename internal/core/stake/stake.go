@@ -39,7 +39,7 @@ type Block struct {
 	Value            Gwei
 	// Former is set if Builder was the network's in that slot, and the network has since moved to another.
 	Former bool
-	// Sale is Sold only if the builder was the network's then.
+	// Sale is set only if the builder is, or has been, the network's.
 	Sale Sale
 }
 
@@ -47,7 +47,7 @@ type Block struct {
 // wallet. Whoever else has the builder's key can spend the stake on a block that pays anybody.
 type Sale uint8
 
-// A block is Unknown until a row is found, or a quorum has none. It is Forged if no relay even stored its bid.
+// A block is Unknown until a row is found, or a quorum has none. It is Forged if no relay would have bid it from the stake.
 const (
 	Unknown Sale = iota
 	Sold
@@ -104,6 +104,10 @@ func Audit(book Book, builder Builder, tip auction.Hash, epoch auction.Slot, loo
 			a.Takings += b.Value
 			found.Takings += b.valueIf(b.Slot <= a.Settled)
 		}
+		// A bid of the relays' own has no row either, if they missed its payload.
+		if b.Value > 0 && (b.Sale == Forged || b.Sale == Unsold && i > 0 && blocks[i-1].BuiltOn == b.Payload) {
+			a.Stray = max(a.Stray, b.Slot)
+		}
 		switch {
 		// A former builder owes for its own blocks. But its miss stops the stake, or each move could lose one bid more.
 		case b.Former && i == 0:
@@ -116,14 +120,8 @@ func Audit(book Book, builder Builder, tip auction.Hash, epoch auction.Slot, loo
 		case blocks[i-1].BuiltOn != b.Payload:
 			found.Missed = max(found.Missed, b.Slot)
 			a.Owed += b.valueIf(b.Slot >= a.Settled)
-			if b.Sale == Forged { // a bid of the relays' own has no row either, if they missed its payload
-				a.Stray = max(a.Stray, b.Slot)
-			}
 		default:
 			a.Owed += b.valueIf(b.Slot > cleared)
-			if b.Sale >= Unsold && b.Value > 0 {
-				a.Stray = max(a.Stray, b.Slot)
-			}
 		}
 	}
 	if oldest := blocks[len(blocks)-1].Slot; oldest > max(book.Audited, since) {

@@ -20,6 +20,8 @@ var stakeMutants = []mutant{
 	{"the book waits to know who sold a block", Takings, "stake/stake.go", "a.Settled = min(a.Settled, (b.Slot-1)/epoch*epoch)", ""},
 	{"a former builder's miss stops the stake", OneLoss, "stake/stake.go", "case b.Former && blocks[i-1].BuiltOn != b.Payload:", "case false:"},
 	{"no stake is bid without a former builder's last payload", OneLoss, "stake/stake.go", "case b.Former && i == 0:\n\t\t\ta.Awaited = &b", "case b.Former && i == 0:"},
+	{"a stray outlasts the audit that found it", Strays, "stake/history.go", "return History{Stray: a.Stray}", "return History{}"},
+	{"a stray outlasts later news", Strays, "stake/history.go", "max(h.Stray, other.Stray)", "other.Stray"},
 	{"a young builder's audit reads back to the book", Takings, "stake/stake.go", "since = builder.Began", "since = builder.Since"},
 	{"a relay's own file backs no stake", OnePolicy, "stake/adoption.go", "return file, false", "return file, true"},
 	{"an edit does not outrank the adopted policy", OnePolicy, "stake/adoption.go", "return adopted, true", "return file, true"},

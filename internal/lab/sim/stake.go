@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -14,6 +15,7 @@ const (
 	OneLoss Property = "stake-one-loss"
 	Resumes Property = "stake-resumes"
 	Takings Property = "stake-takings"
+	Strays  Property = "stake-strays"
 )
 
 const (
@@ -41,12 +43,15 @@ type stakeWorld struct {
 	skipped   bool
 	// movesEvery, if set, has the network move to a new builder that often, which gets what the last has left.
 	movesEvery auction.Slot
+	// shared has the tenures, which a relay fetches from a quorum before it audits. It has only the present one in hand.
+	shared stake.History
 }
 
 // bookKeeper is a relay, with a backup of its book.
 type bookKeeper struct {
-	book, backup stake.Book
-	downUntil    auction.Slot
+	book, backup           stake.Book
+	history, historyBackup stake.History
+	downUntil              auction.Slot
 	// lacksRows is set while it has no record of sales, and no quorum's word.
 	lacksRows bool
 }
@@ -102,7 +107,8 @@ func (s *stakeWorld) disturb() {
 	case 0, 1, 2:
 		k.downUntil = max(k.downUntil, s.slot+pick[auction.Slot](s.dice, 1, 3, 40))
 	case 3:
-		k.book, k.backup = k.backup, pick(s.dice, k.book, stake.Book{})
+		kept := pick(s.dice, *k, bookKeeper{})
+		k.book, k.history, k.backup, k.historyBackup = k.backup, k.historyBackup, kept.book, kept.history
 	case 4:
 		if len(s.head.queued) == 0 && s.slot > s.drought+4*stakeEpoch {
 			s.drought = s.slot + pick[auction.Slot](s.dice, 2, 45)
@@ -139,10 +145,30 @@ func (s *stakeWorld) tend(k *bookKeeper) {
 	if k.downUntil <= s.slot && s.chance(0.3) {
 		k.lacksRows = s.slot%2 == 0
 		k.book, k.lacksRows = s.audit(k, s.head).Book, false
+		s.checkStrays(k)
 	}
 	if peer := pick(s.dice, s.keepers...); max(k.downUntil, peer.downUntil) <= s.slot && s.chance(0.2) {
-		k.book = k.book.Merge(peer.book)
+		k.book, k.history = k.book.Merge(peer.book), k.history.Merge(peer.history)
 	}
+}
+
+// checkStrays needs a relay to report each theft that its book has passed. No operator accepts one here.
+func (s *stakeWorld) checkStrays(k *bookKeeper) {
+	for child := s.head; child.parent != nil && !s.skipped; child = child.parent {
+		if b := child.parent; b.stray && child.BuiltOn == b.Payload && b.Slot <= k.book.Audited {
+			if s.count("checked: a stray that the book has passed"); k.history.Unaccepted() < b.Slot {
+				s.violate(Strays, "slot %d: a relay does not report the stray of slot %d", s.slot, b.Slot)
+			}
+			return
+		}
+	}
+}
+
+// builderOf numbers the network's builders, of which each has a tenure of its own.
+func (s *stakeWorld) builderOf(slot auction.Slot) (stake.Tenure, stake.Listing) {
+	nth := slot / cmp.Or(s.movesEvery, stakeSlots+1)
+	key := auction.PublicKey{byte(nth), 1}
+	return stake.Tenure{From: nth * s.movesEvery, Builder: key}, stake.Listing{Builder: key, Index: formerIndex + uint64(nth)}
 }
 
 func (s *stakeWorld) resume(k *bookKeeper) {
@@ -163,6 +189,11 @@ func (s *stakeWorld) audit(k *bookKeeper, tip *beaconBlock) stake.Account {
 			builder.Since = moved - 2*stakeEpoch
 		}
 	}
+	inHand, _ := s.builderOf(s.slot)
+	s.shared = s.shared.Merge(s.shared.Lacks([]stake.Tenure{inHand}, s.slot))
+	if _, listing := s.builderOf(s.slot); !slices.Contains(s.shared.Listings, listing) {
+		s.shared = s.shared.Merge(stake.History{Listings: []stake.Listing{listing}})
+	}
 	account, err := stake.Audit(k.book, builder, tip.root, stakeEpoch, func(root auction.Hash) (stake.Block, error) {
 		b := next
 		if next = b.parent; b.root != root {
@@ -177,13 +208,16 @@ func (s *stakeWorld) audit(k *bookKeeper, tip *beaconBlock) stake.Account {
 			block.Sale = stake.Sold
 		}
 		if b.Builder == ourIndex && b.Slot < moved {
-			block.Builder, block.Former = formerIndex, true
+			_, listing := s.builderOf(b.Slot)
+			block.Builder = listing.Index
+			block.Former = s.shared.WasAgreed(block)
 		}
 		return block, nil
 	})
 	if err != nil {
 		panic(err)
 	}
+	k.history = k.history.Merge(account.News())
 	return account
 }
 

@@ -16,7 +16,7 @@ func TestTheStakeLosesOneBidAtMost(t *testing.T) {
 		w.play(w.runStake)
 		assert.Empty(t, w.violations, "seed %d", seed)
 	}
-	for _, what := range []string{"checked: stake bid", "checked: gossiped bids", "checked: stake bid after a resume", "stake: reorg", "stake: every relay stops as a payload is missed"} {
+	for _, what := range []string{"checked: stake bid", "checked: gossiped bids", "checked: stake bid after a resume", "checked: a stray that the book has passed", "stake: reorg", "stake: every relay stops as a payload is missed"} {
 		assert.Positive(t, counts[what], what)
 	}
 }

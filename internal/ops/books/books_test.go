@@ -41,7 +41,7 @@ type world struct {
 	spare    stake.Gwei
 	names    []string
 	recorded map[roster.RelayID]string
-	agreed   []auction.PublicKey
+	history  stake.History
 	pages    map[auction.Slot][]byte
 	rows     []ledger.Row
 	// moved has what each slot's payload did to the wallet, beside paying for its sale.
@@ -51,10 +51,16 @@ type world struct {
 }
 
 func newWorld() *world {
-	w := &world{network: ethtest.Network(eth.Gloas, time.Date(2027, 1, 25, 23, 59, 0, 0, time.UTC), 12*time.Second), pages: map[auction.Slot][]byte{}, balance: 1000, agreed: []auction.PublicKey{ourKey}}
+	w := &world{network: ethtest.Network(eth.Gloas, time.Date(2027, 1, 25, 23, 59, 0, 0, time.UTC), 12*time.Second), pages: map[auction.Slot][]byte{}, balance: 1000}
 	w.network.SlotsPerEpoch, w.names = epoch, []string{"ann", "bob"}
+	w.agree(ourKey, ethtest.CoopWallet)
 	w.extend(0)
 	return w
+}
+
+// agree holds from the next block on.
+func (w *world) agree(builder auction.PublicKey, wallet eth.Address) {
+	w.history.Tenures = append(w.history.Tenures, stake.Tenure{From: auction.Slot(len(w.blocks)), Builder: builder, Wallet: wallet})
 }
 
 // extend adds a block with a bid from our stake, or with another builder's if that is zero.
@@ -84,8 +90,8 @@ func (w *world) finish(t *testing.T, epochs int) {
 
 func (w *world) catchUp(t *testing.T) error {
 	w.keeper = cmp.Or(w.keeper, &Keeper{
-		Execution: w, Wallet: func(auction.Slot) eth.Address { return ethtest.CoopWallet },
-		Network: w.network, Ledger: w, Chain: w, Builders: func(auction.Slot) []auction.PublicKey { return w.agreed },
+		Execution: w, History: func(context.Context) (stake.History, error) { return w.history, nil },
+		Network: w.network, Ledger: w, Chain: w,
 		NameOf: func(_ auction.Slot, id roster.RelayID) string { return w.names[id] },
 	})
 	return w.keeper.CatchUp(t.Context(), time.Now().Add(time.Hour))
@@ -228,7 +234,7 @@ func TestAStatementAddsUpAndNamesEachDifference(t *testing.T) {
 func TestTheStakeOfABuilderThatWasLeftIsStillWatched(t *testing.T) {
 	w := newWorld()
 	w.finish(t, 1)
-	w.agreed = []auction.PublicKey{{2}}
+	w.agree(auction.PublicKey{2}, ethtest.CoopWallet)
 	w.finish(t, 2)
 	stolen := w.extend(40).Slot
 	w.finish(t, owedEpochs+3)
@@ -243,7 +249,8 @@ func TestASparesStakeIsNoDifferenceAndHidesNone(t *testing.T) {
 	for lost, want := range map[stake.Gwei]map[auction.Slot]string{0: nil, 300: {12: "0.0000003 ETH has left the stake"}} {
 		w := newWorld()
 		w.finish(t, 2)
-		w.agreed, w.spare, w.balance = []auction.PublicKey{spareKey}, 300, w.balance-lost
+		w.agree(spareKey, ethtest.CoopWallet)
+		w.spare, w.balance = 300, w.balance-lost
 		w.finish(t, 3)
 		d, err := w.statement(t, Request{By: "day"})
 		require.NoError(t, err)
@@ -344,7 +351,7 @@ func TestARefillJustBeforeAMoveIsNoTheft(t *testing.T) {
 	}
 	w.moved = map[auction.Slot]int64{2*epoch - 1: -1e18}
 	w.extend(0).Deposits, w.balance = []beacon.BuilderDeposit{{Key: ourKey, Amount: 1e9}}, w.balance+1e9
-	w.agreed = []auction.PublicKey{spareKey}
+	w.agree(spareKey, ethtest.CoopWallet)
 	require.NoError(t, w.catchUp(t))
 	w.finish(t, 2)
 	d, err := w.statement(t, Request{By: "slot"})
@@ -397,4 +404,41 @@ func FuzzParseRange(f *testing.F) {
 			require.Less(t, first, end)
 		}
 	})
+}
+
+func TestEachSlotIsCheckedAgainstItsOwnWallet(t *testing.T) {
+	w := newWorld()
+	w.finish(t, 1)
+	stolen := w.extend(0).Slot
+	w.moved = map[auction.Slot]int64{stolen: -1e18}
+	w.agree(ourKey, eth.Address{}) // before that epoch is final
+	w.finish(t, 2)
+	d, err := w.statement(t, Request{By: "slot"})
+	require.NoError(t, err)
+	d.requireDifferences(t, map[auction.Slot]string{stolen: "1 ETH less"})
+}
+
+func TestSlotsFromBeforeTheHistoryAreUnchecked(t *testing.T) {
+	w := newWorld()
+	w.history.Tenures[0].From = 3
+	w.finish(t, 2)
+	d, err := w.statement(t, Request{By: "slot"})
+	require.NoError(t, err)
+	d.requireDifferences(t, map[auction.Slot]string{1: "unchecked, up to slot 2"})
+}
+
+func TestABuilderThatServesBetweenTwoPagesIsInTheBooks(t *testing.T) {
+	w := newWorld()
+	w.finish(t, 1)
+	w.extend(0)
+	w.agree(spareKey, ethtest.CoopWallet)
+	sold := w.extend(0)
+	sold.Builder, sold.Value, w.spare = ourIndex+1, 40, 260
+	w.sell(sold, 40e9)
+	w.agree(ourKey, ethtest.CoopWallet)
+	w.finish(t, 3)
+	d, err := w.statement(t, Request{By: "slot"})
+	require.NoError(t, err)
+	d.requireDifferences(t, nil)
+	require.Equal(t, "0.00000004", d.Summary.Spent)
 }

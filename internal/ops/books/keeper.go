@@ -44,12 +44,10 @@ type Keeper struct {
 	Execution Execution
 	// HasTurn reports whether this relay is the one to write in a slot. Two at once cost only work.
 	HasTurn func(auction.Slot) bool
-	// Builders returns the keys that the members have agreed on for a slot.
-	Builders func(auction.Slot) []auction.PublicKey
-	NameOf   func(auction.Slot, roster.RelayID) string
-	// Wallet returns the one that they have agreed on, or zero.
-	Wallet func(auction.Slot) eth.Address
-	Logger *slog.Logger
+	// History says whose money each slot used.
+	History func(context.Context) (stake.History, error)
+	NameOf  func(auction.Slot, roster.RelayID) string
+	Logger  *slog.Logger
 
 	// passed is a page that this relay left to the other voters, since it could not read the wallet.
 	passed *auction.Slot
@@ -115,6 +113,7 @@ type writer struct {
 	*Keeper
 	epoch, top auction.Slot
 	finalRoot  auction.Hash
+	history    stake.History
 	// withoutWallet is set once every voter has had a turn at reading it, and none could.
 	withoutWallet bool
 }
@@ -124,10 +123,13 @@ func (w *writer) write(ctx context.Context, first auction.Slot, held []auction.S
 	final, err := w.Chain.FinalBlock(ctx, w.finalRoot)
 	if err != nil {
 		return err
+	} else if w.history, err = w.History(ctx); err != nil {
+		return err
 	}
 	page, end := &Page{First: first, ReadAt: final.Slot, Below: Link{Root: final.Parent, BuiltOn: final.BuiltOn}}, first+w.epoch
-	keys := slices.Concat(w.Builders(first), w.Builders(end-1), w.Builders(final.Slot))
 	// A builder that the members have left stays in the books while it has stake, since a former member may spend that.
+	// The pages on each side have those from before the history.
+	keys := w.history.Builders(final.Slot)
 	if at, _ := slices.BinarySearch(held, first); at > 0 {
 		below, err := w.read(held[at-1])
 		if err != nil {
@@ -192,7 +194,8 @@ func (w *writer) lookUp(ctx context.Context, page *Page, final beacon.FinalBlock
 			continue
 		}
 		b, err := w.Chain.BuilderAfter(ctx, final.BidBlock, key)
-		isLeft := errors.Is(err, beacon.ErrNoPQBuilder) && !slices.Contains(w.Builders(page.First), key)
+		agreed, _ := w.history.In(page.First)
+		isLeft := errors.Is(err, beacon.ErrNoPQBuilder) && key != agreed.Builder
 		if isLeft || err == nil && b.Status == beacon.Unknown {
 			continue
 		} else if err != nil {
@@ -241,7 +244,7 @@ func (w *writer) addBlocks(ctx context.Context, page *Page, end auction.Slot, ou
 	return kept, nil
 }
 
-// addParts returns the wallets that the sales paid. A relay soon forgets an earlier roster's.
+// addParts returns the wallets that the sales paid, which may be from before the history.
 func (w *writer) addParts(ctx context.Context, page *Page, end auction.Slot) (map[auction.Slot]eth.Address, error) {
 	payees := map[auction.Slot]eth.Address{}
 	rows, credits, err := w.Ledger.Credits(ctx, page.First, end)

@@ -35,9 +35,12 @@ func (w *writer) addWallet(ctx context.Context, page *Page, payloads []payload, 
 		after auction.Hash
 	}
 	read, moves := map[reading]*big.Int{}, map[auction.Slot]*Movement{}
+	unknown := map[auction.Slot]bool{}
 	for _, p := range payloads {
-		wallet := cmp.Or(payees[p.slot], w.Wallet(p.slot))
+		agreed, known := w.history.In(p.slot)
+		wallet := cmp.Or(payees[p.slot], agreed.Wallet)
 		if wallet == (eth.Address{}) {
+			unknown[p.slot] = !known
 			continue
 		} else if w.Execution == nil {
 			return errors.New("this relay has no simulator to read the wallet's balance from")
@@ -55,6 +58,7 @@ func (w *writer) addWallet(ctx context.Context, page *Page, payloads []payload, 
 	}
 	for i := range page.Blocks {
 		b := &page.Blocks[i]
+		b.Unchecked = unknown[b.Slot]
 		if m := moves[b.Slot]; m != nil && (b.Bid > 0 || string(m.Before) != string(m.After)) {
 			b.Wallet = m
 		}

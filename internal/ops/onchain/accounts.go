@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/hedge"
@@ -51,20 +52,30 @@ type Chain interface {
 	BidBlock(context.Context, auction.Hash) (beacon.BidBlock, error)
 	BuilderAfter(context.Context, beacon.BidBlock, auction.PublicKey) (beacon.Builder, error)
 	FinalizedNext(context.Context, auction.Hash) (uint64, error)
+	KeyAt(auction.Slot, auction.PublicKey) auction.PublicKey
+	HearOf(builder, name auction.PublicKey)
 }
 
-// Books is a relay's copy of the network's stake.Book.
+// Books is a relay's copy of the network's stake.Book and stake.History.
 type Books interface {
 	Book() stake.Book
 	ConfirmBook(ctx context.Context, maxAge time.Duration) error
 	Record(context.Context, stake.Book) error
+	History() stake.History
+	Note(stake.History)
+	CatchUp(context.Context) error
+	IsSettled() bool
 	Roster() *roster.Roster
 }
 
 // Accounts has the builder's account on the branch of each open auction. It is safe for concurrent use.
 type Accounts struct {
-	// Sales must be set before an auction opens.
-	Sales    Sales
+	// Sales and InHand must be set before an auction opens.
+	Sales Sales
+	// InHand returns the tenures of the agreed rosters, oldest first, if this relay is sure to have the newest.
+	InHand func() (_ []stake.Tenure, sure bool)
+	// informed is set once the history has been compared with a quorum's.
+	informed atomic.Bool
 	verdicts verdicts
 	// foretold has the activations that this relay's own nodes have foreseen.
 	foretold activations
@@ -76,10 +87,11 @@ type Accounts struct {
 	peers rpc.Peers
 	log   *slog.Logger
 
-	mu     sync.RWMutex
-	audits map[auction.Key]*audit
-	latest *audit
-	blocks map[auction.Hash]beacon.BidBlock
+	mu      sync.RWMutex
+	audits  map[auction.Key]*audit
+	latest  *audit
+	checked checked
+	blocks  map[auction.Hash]beacon.BidBlock
 }
 
 // audit is one auction's. Its account is set before done is closed.
@@ -144,10 +156,12 @@ func (a *Accounts) run(au *audit) {
 		a.log.Warn("could not read the stake's debts", "slot", au.key.Slot, "error", err)
 		return
 	}
-	a.finish(au, found)
 	if policy, agreed := a.id.Policy(au.key.Slot); !agreed || !au.isOf(policy) {
+		a.finish(au, found)
 		return // another builder's misses and takings must stay out of the book
 	}
+	a.books.Note(found.Account.News()) // before its balance counts as checked
+	a.finish(au, found)
 	if err := a.books.Record(ctx, found.Account.Book); err != nil {
 		a.log.Warn("could not store the stake's book, and will try again next slot", "error", err)
 	}
@@ -158,6 +172,9 @@ func (a *Accounts) finish(au *audit, found reading) {
 	defer a.mu.Unlock()
 	if au.account, au.partial = &found.Account, found.Partial; a.latest == nil || a.latest.key.Slot <= au.key.Slot {
 		a.latest = au
+	}
+	if !found.Partial && a.checked.slot <= au.key.Slot {
+		a.checked = checked{au.builder, au.key.Slot, found.Account.Balance}
 	}
 	close(au.done)
 	spare := 2 * auction.Slot(a.id.Network.SlotsPerEpoch)
@@ -208,6 +225,11 @@ func (a *Accounts) read(ctx context.Context, of subject) (none reading, err erro
 	epoch := auction.Slot(network.SlotsPerEpoch)
 	builder := stake.Builder{Index: entry.Index, Balance: entry.Balance, Began: auction.Slot(network.Current().Start(eth.Gloas)) * epoch}
 	builder.Since = max(builder.Began, auction.Slot(entry.Epoch)*epoch)
+	a.list(of.Builder, a.chain.KeyAt(tip.Slot, of.Builder), entry)
+	history, current, err := a.History(ctx)
+	if err != nil {
+		return none, err
+	}
 	book := a.books.Book()
 	a.verdicts.forget(book.Audited)
 	var child stake.Block // an audit reads from the tip back
@@ -217,14 +239,27 @@ func (a *Accounts) read(ctx context.Context, of subject) (none reading, err erro
 		if err != nil || b.Slot <= book.Audited {
 			return b.Block, err
 		}
-		b.Former = b.Builder != builder.Index && (a.id.wasAgreed(b.Block) || b.Value > 0 && a.Sales.HasSold(b.AsSold()))
-		if b.Value > 0 && (b.Builder == builder.Index || b.Former) {
+		b.Former = b.Builder != builder.Index && (history.WasAgreed(b.Block) || b.Value > 0 && a.Sales.HasSold(b.AsSold()))
+		switch {
+		case b.Value == 0:
+		case current && history.IsOverLimit(b.Block):
+			b.Sale = stake.Forged
+		case b.Former || b.Builder == builder.Index && b.Slot >= builder.Since:
 			b.Sale = a.verdicts.on(b.AsSold(), tip.Slot, a.Sales)
-			unsure = unsure || b.Sale == stake.Unknown && child.BuiltOn == b.Payload
+			// A block with no payload leaves the balance only epochs later, unless it is an old one.
+			unsure = unsure || b.Sale == stake.Unknown && (child.BuiltOn == b.Payload || b.Slot+recordedWithin+1 < tip.Slot)
+		case current:
+			var left bool
+			if left, err = a.isLeftBuilders(ctx, history, b.Block, tip); left {
+				b.Sale = stake.Forged
+			}
 		}
 		child = b.Block
-		return b.Block, nil
+		return b.Block, err
 	})
+	if !current { // these blocks must be read again, by a history that lacks nothing
+		account.Book.Audited, account.Book.Takings = book.Audited, book.Takings
+	}
 	return reading{account, unsure || account.Unread > 0}, err
 }
 

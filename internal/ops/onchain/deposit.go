@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
@@ -14,6 +15,28 @@ import (
 
 // maxDeposit catches an amount written in gwei.
 const maxDeposit eth.Gwei = 1e6 * 1e9
+
+// Owner returns who is to own a deposit. No mistyped address passes: the one given must be the roster's, or else have its checksum.
+func Owner(given string, inRoster *config.OnChainBuilder) (owner config.Address, err error) {
+	var agreed *config.Address
+	if inRoster != nil {
+		agreed = inRoster.WithdrawalAddress
+	}
+	if given == "" && agreed != nil {
+		return *agreed, nil
+	} else if given == "" {
+		return owner, errors.New("give --withdrawal-address, or a --roster that has one")
+	}
+	switch err := owner.UnmarshalText([]byte(given)); {
+	case err != nil:
+		return owner, fmt.Errorf("--withdrawal-address: %w", err)
+	case agreed != nil && owner != *agreed:
+		return owner, fmt.Errorf("the roster's withdrawal address is %s, so the members would not own a stake for %s. If they are to change it, give the next roster as --roster", agreed, given)
+	case agreed == nil && !strings.HasSuffix(strings.TrimSpace(given), owner.String()[len("0x"):]):
+		return owner, errors.New("nothing shows that --withdrawal-address has no mistake: give a --roster that has it, or copy it from its wallet with the capitals of its checksum")
+	}
+	return owner, nil
+}
 
 // Deposit signs a deposit, unless the chain shows that it would be stranded or go to somebody else.
 // It also returns the builder as the chain has it now.

@@ -16,7 +16,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/core/stake"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 )
 
@@ -37,8 +36,6 @@ type Identity struct {
 	// held and signers have the relay's keys.
 	held    atomic.Pointer[config.BuilderKeys]
 	signers sync.Map
-	// served has the index of the builder that was agreed for each recent slot, by slot.
-	served sync.Map
 }
 
 // watchAhead is how many slots early a relay looks a builder up. No roster takes over at less notice.
@@ -121,22 +118,7 @@ func (id *Identity) Watch(ctx context.Context, lookUp func(context.Context, auct
 				log.Debug("cannot look up the on-chain builder", "error", err)
 			}
 		}
-		id.noteServed(now)
 	}
-}
-
-// noteServed remembers a slot's builder for longer than its roster is in hand.
-func (id *Identity) noteServed(now auction.Slot) {
-	if entry := id.entry(id.policy(now).OnChainBuilder); entry != nil && entry.Status == beacon.Active {
-		id.served.LoadOrStore(now, entry.Index)
-	}
-	id.served.Delete(now - stake.MaxEpochs*auction.Slot(id.Network.SlotsPerEpoch))
-}
-
-// wasAgreed reports whether a block's builder was the network's in its slot, as far as this run has seen.
-func (id *Identity) wasAgreed(b stake.Block) bool {
-	index, known := id.served.Load(b.Slot)
-	return known && index == b.Builder
 }
 
 // activated takes an audit's word, which comes as an auction opens, and so up to a quarter of a slot before Watch's.

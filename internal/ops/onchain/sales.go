@@ -19,6 +19,7 @@ const (
 // Sales is the record of the blocks that the relays have sold. Those from the stake paid the wallet that was agreed for their slots.
 type Sales interface {
 	HasSold(stake.Block) bool
+	MayHaveSoldIn(first, end auction.Slot) bool
 	ConfirmSold(context.Context, stake.Block) (bool, error)
 	ConfirmBid(context.Context, stake.Block) (bool, error)
 }

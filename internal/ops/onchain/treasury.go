@@ -188,7 +188,7 @@ func (t *Treasury) Terms(slot auction.Slot, proposer auction.PublicKey) *eth.Pay
 	return terms
 }
 
-// Resume accepts the missed payloads that this relay knows of, for every relay.
+// Resume accepts the missed payloads and strays that this relay knows of, for every relay.
 func (t *Treasury) Resume(ctx context.Context) (Stake, error) {
 	account, _ := t.newest()
 	if t.isUnagreed(t.id.onSale()) {
@@ -198,7 +198,12 @@ func (t *Treasury) Resume(ctx context.Context) (Stake, error) {
 	}
 	known := *account
 	known.Book = known.Book.Merge(t.books.Book())
-	if err := t.books.Record(ctx, known.Resume()); err != nil {
+	resumed, news := known.Resume(), stake.History{Accepted: t.books.History().Stray}
+	if resumed.Audited > known.Book.Audited && t.Sales.MayHaveSoldIn(known.Book.Audited+1, resumed.Audited+1) {
+		news.Uncounted = resumed.Audited
+	}
+	t.books.Note(news)
+	if err := t.books.Record(ctx, resumed); err != nil {
 		return Stake{}, fmt.Errorf("this relay has resumed, and will keep trying to pass that on, but no quorum has stored it: %w", err)
 	}
 	return t.Status(), nil
@@ -214,7 +219,7 @@ type Stake struct {
 	Owed    eth.Gwei `json:"owed_gwei"`
 	Free    eth.Gwei `json:"free_gwei"`
 	Takings eth.Gwei `json:"takings_gwei"`
-	// Partial is set if the takings may be more, since this relay has yet to learn which blocks the relays sold.
+	// Partial is set if the takings may be more, since this relay has yet to learn which blocks the relays sold, or a resume passed over some.
 	Partial bool `json:"takings_partial,omitzero"`
 	// Pace is what a slot has lately cost. Runway is how many more can have a bid of MaxBid, and is nil while none costs anything.
 	Pace   eth.Gwei      `json:"pace_gwei"`
@@ -222,8 +227,9 @@ type Stake struct {
 	// Missed is the latest slot whose payload was missed. Resumed is set once an operator has accepted that.
 	Missed  auction.Slot `json:"missed_slot,omitzero"`
 	Resumed bool         `json:"resumed,omitzero"`
-	// Stray is a recent slot whose block took stake, and that the relays did not sell.
-	Stray auction.Slot `json:"stray_slot,omitzero"`
+	// Stray is the latest slot whose block took stake, and that the relays did not sell. It moves to Accepted when an operator accepts that.
+	Stray    auction.Slot `json:"stray_slot,omitzero"`
+	Accepted auction.Slot `json:"accepted_stray_slot,omitzero"`
 	// Stopped says why an operator must resume, and Problem why else this relay takes no bid on the stake.
 	Stopped string `json:"stopped,omitempty"`
 	Problem string `json:"problem,omitempty"`
@@ -238,14 +244,15 @@ func (t *Treasury) statusIn(slot auction.Slot) (s Stake) {
 	if newest != nil {
 		account, s.Read = *newest, newest.Balance > 0
 	}
-	book := t.books.Book().Merge(account.Book)
+	book, history := t.books.Book().Merge(account.Book), t.books.History()
 	_, s.MaxBid = t.id.stake(slot)
 	s.Balance, s.Owed, s.Free, s.Takings = account.Balance, account.Owed, account.Free(), max(account.Takings, book.Takings)
-	s.Partial = s.Read && (partial || account.Takings < book.Takings) // the audit may have begun with an empty book
+	s.Partial = s.Read && (partial || history.Uncounted > 0 || account.Takings < book.Takings) // the audit may have begun with an empty book
 	if slots, ends := account.Runway(s.MaxBid); ends && s.Read && s.MaxBid > 0 {
 		s.Pace, s.Runway = account.Pace, &slots
 	}
-	s.Missed, s.Resumed, s.Stray = book.Missed, book.Missed > 0 && !book.Stopped(), account.Stray
+	s.Missed, s.Resumed = book.Missed, book.Missed > 0 && !book.Stopped()
+	s.Stray, s.Accepted = history.Unaccepted(), history.Accepted
 	if stopped := account.WhyStopped(book); stopped != nil {
 		s.Stopped = stopped.Detail
 	}

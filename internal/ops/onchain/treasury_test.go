@@ -54,6 +54,9 @@ func (branch) FinalizedNext(context.Context, auction.Hash) (uint64, error) {
 	return 0, errors.New("no fork choice")
 }
 
+func (branch) KeyAt(_ auction.Slot, key auction.PublicKey) auction.PublicKey { return key }
+func (branch) HearOf(_, _ auction.PublicKey)                                 {}
+
 // sales has the slots for which this relay has a row, and those for which only a quorum has. Relays stored the bid of each slot in bid.
 type sales struct{ here, elsewhere, bid []auction.Slot }
 
@@ -62,6 +65,10 @@ func (s *sales) ConfirmBid(_ context.Context, b stake.Block) (bool, error) {
 }
 
 func (s *sales) HasSold(b stake.Block) bool { return slices.Contains(s.here, b.Slot) }
+
+func (s *sales) MayHaveSoldIn(first, end auction.Slot) bool {
+	return slices.ContainsFunc(s.here, func(slot auction.Slot) bool { return first <= slot && slot < end })
+}
 
 func (s *sales) ConfirmSold(_ context.Context, b stake.Block) (bool, error) {
 	return slices.Contains(s.elsewhere, b.Slot), nil
@@ -95,13 +102,19 @@ func startRelays[Node onchain.Chain](t *testing.T, nodes ...Node) (relays []rela
 			MayTrust:   func() bool { return true },
 			PaymentCap: func(auction.Slot, auction.PublicKey) (eth.Gwei, bool) { return 0, false },
 		}
-		r.Sales = &sales{}
+		r.Sales, r.InHand = &sales{}, r.founding
 		relays = append(relays, r)
 	}
 	for _, r := range relays {
 		r.books.Refill(t.Context())
 	}
 	return relays
+}
+
+// founding is a first roster's tenure.
+func (r relay) founding() ([]stake.Tenure, bool) {
+	tenure, _ := r.id.TenureFrom(0)
+	return []stake.Tenure{tenure}, true
 }
 
 // on opens the auction on a slot's block and payload.
@@ -200,7 +213,7 @@ func TestAKeyFileDecidesNothingForOtherRelays(t *testing.T) {
 	other := identityWith(eth.Gloas, nil, eth.GenerateKey())
 	other.Network, other.Policy = r.id.Network, r.id.Policy
 	r.Accounts, r.id = onchain.NewAccounts(other, missedOnce, r.books, 0, r.peers.Ports[0], slog.New(slog.DiscardHandler)), other
-	r.Sales = &sales{}
+	r.Sales, r.InHand = &sales{}, r.founding
 	require.NoError(t, r.admit(r.on(1), 70), "the audit is of the agreed builder")
 	require.ErrorContains(t, r.id.WhyNotServe(2), "not the roster's")
 }

@@ -3,9 +3,14 @@ package refill_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/big"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,15 +45,31 @@ type world struct {
 	pool                     *types.Transaction
 	mined                    []*types.Transaction
 	// lostReply has the node take a transaction and report a failure.
-	lostReply bool
+	lostReply  bool
+	beaconDown error
 }
 
 type beaconNode struct{ *world }
 
 func (w beaconNode) Network() *eth.Network                 { return w.network }
 func (beaconNode) ChainID(context.Context) (uint64, error) { return 1, nil }
-func (w beaconNode) Builder(context.Context, auction.PublicKey) (beacon.Builder, error) {
+func (w beaconNode) BuilderAfter(context.Context, beacon.BidBlock, auction.PublicKey) (beacon.Builder, error) {
 	return w.entry, nil
+}
+
+func rootOf(slot auction.Slot) auction.Hash {
+	return auction.Hash(common.BigToHash(new(big.Int).SetUint64(uint64(slot))))
+}
+
+func slotOf(root auction.Hash) auction.Slot { return auction.Slot(common.Hash(root).Big().Uint64()) }
+
+func (w beaconNode) HeadBlock(ctx context.Context) (beacon.FinalBlock, error) {
+	return w.FinalBlock(ctx, rootOf(w.network.SlotAt(time.Now())))
+}
+
+func (beaconNode) FinalBlock(_ context.Context, root auction.Hash) (b beacon.FinalBlock, _ error) {
+	b.Slot, b.Parent, b.Payload, b.BuiltOn = slotOf(root), rootOf(slotOf(root)-1), root, rootOf(slotOf(root)-1)
+	return b, nil
 }
 
 func inWei(gwei int64) *big.Int { return new(big.Int).Mul(big.NewInt(gwei), big.NewInt(1e9)) }
@@ -66,6 +87,31 @@ func (w *world) BalanceAt(context.Context, common.Address, *big.Int) (*big.Int, 
 
 func (w *world) NonceAt(context.Context, common.Address, *big.Int) (uint64, error) {
 	return uint64(len(w.mined)), nil
+}
+
+func (w *world) NonceAtHash(ctx context.Context, of common.Address, _ common.Hash) (uint64, error) {
+	return w.NonceAt(ctx, of, nil)
+}
+
+func (w *world) PendingNonceAt(ctx context.Context, of common.Address) (uint64, error) {
+	if w.pool != nil {
+		return w.pool.Nonce() + 1, nil
+	}
+	return w.NonceAt(ctx, of, nil)
+}
+
+func (w *world) TransactionByHash(_ context.Context, hash common.Hash) (*types.Transaction, bool, error) {
+	if w.pool == nil || w.pool.Hash() != hash {
+		return nil, false, ethereum.NotFound
+	}
+	return w.pool, true, nil
+}
+
+func (w *world) TransactionReceipt(_ context.Context, hash common.Hash) (*types.Receipt, error) {
+	if !slices.ContainsFunc(w.mined, func(tx *types.Transaction) bool { return tx.Hash() == hash }) {
+		return nil, ethereum.NotFound
+	}
+	return &types.Receipt{Status: types.ReceiptStatusSuccessful}, nil
 }
 
 func (w *world) SendTransaction(_ context.Context, tx *types.Transaction) error {
@@ -90,7 +136,8 @@ func inWorld(t *testing.T, test func(*world)) {
 		}
 		w.relays = map[string]*dataapi.Members{"ada": agreeing(), "bo": agreeing()}
 		w.sender = refill.Sender{Key: key, DailyLimit: 20e9, Source: refill.Source{
-			Builder: func() (*config.OnChainBuilder, error) { return &w.ours, nil }, Relays: []string{"ada", "bo"}, Beacon: beaconNode{w}, Execution: w, Target: 20e9,
+			Builder: func() (*config.OnChainBuilder, error) { return &w.ours, nil }, Relays: []string{"ada", "bo"}, Execution: w, Target: 20e9,
+			Connect: func(context.Context) (refill.Beacon, error) { return beaconNode{w}, w.beaconDown },
 			Ask: func(_ context.Context, relay string) (dataapi.Members, error) {
 				if w.relays[relay] == nil {
 					return dataapi.Members{}, errors.New("down")
@@ -109,6 +156,7 @@ func (w *world) restart() {
 		require.NoError(w.t, w.sender.Log.Close())
 	}
 	var err error
+	w.sender = refill.Sender{Source: w.sender.Source, Key: w.sender.Key, DailyLimit: w.sender.DailyLimit}
 	w.sender.Log, err = refill.OpenLog(w.path)
 	require.NoError(w.t, err)
 }
@@ -173,6 +221,7 @@ func TestNothingIsSentInDoubt(t *testing.T) {
 		"another builder": func(w *world) { w.relays["bo"].Next = &dataapi.Roster{Builder: &dataapi.StakeAccount{Key: "0x01"}} },
 		"or wallet":       func(w *world) { w.relays["bo"].Builder.Wallet = "0x01" },
 		"may be stolen":   func(w *world) { w.relays["bo"].StakeStrayed = true },
+		"yet to check":    func(w *world) { w.relays["ada"].StakeUnchecked, w.relays["bo"].StakeUnchecked = true, true },
 		"no relay":        func(w *world) { clear(w.relays) },
 		"as exited":       func(w *world) { w.entry.Status = beacon.Exited },
 		"as pending":      func(w *world) { w.entry.Status = beacon.Pending },
@@ -218,4 +267,80 @@ func TestAThiefIsNotFedOnceTheRelaysHaveForgottenIt(t *testing.T) {
 		require.ErrorContains(w.t, w.step(), "started again")
 		require.Nil(w.t, w.pool)
 	})
+}
+
+func TestAHaltOutlastsARestartAndNeedsNoBeaconNode(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.beaconDown, w.relays["bo"].StakeStrayed = errors.New("down"), true
+		w.relays["ada"].Builder.Wallet = "0x01"
+		require.ErrorContains(t, w.step(), "may be stolen")
+		w.beaconDown, w.relays["bo"].StakeStrayed, w.relays["ada"] = nil, false, nil
+		w.restart()
+		require.ErrorContains(t, w.step(), "may be stolen")
+		require.Nil(t, w.pool)
+
+		halts, err := filepath.Glob(w.path + ".halted-*")
+		require.NoError(t, err)
+		require.ErrorContains(t, w.step(), halts[0])
+		require.NoError(t, os.Remove(halts[0]))
+		w.restart()
+		require.NoError(t, w.step())
+		require.NotNil(t, w.pool)
+	})
+}
+
+func TestStakeThatMayHaveBeenStolenIsNotReplaced(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.entry.Balance, w.relays["ada"].StakeChecked, w.relays["bo"].StakeChecked = 2e9, 2e9, 14e9
+		require.NoError(t, w.step())
+		w.mine()
+		require.Equal(t, []eth.Gwei{6e9}, w.deposits())
+	})
+}
+
+func TestTheLimitLastsInAnyFolderAndCountsAnEarlierLog(t *testing.T) {
+	keystore, first, second := filepath.Join(t.TempDir(), "wallet.json"), t.TempDir(), t.TempDir()
+	inWorld(t, func(w *world) {
+		earlier := fmt.Sprintf(`[{"wallet":%q,"nonce":0,"gwei":15000000000,"tip":1,"fee_cap":2,"at":%[2]q,"mined":%[2]q}]`, w.ours.Wallet, time.Now().Format(time.RFC3339))
+		require.NoError(t, os.WriteFile(filepath.Join(first, "refills.json"), []byte(earlier), 0o600))
+		w.mined = []*types.Transaction{types.NewTx(&types.LegacyTx{})}
+		for _, folder := range []string{first, second, filepath.Dir(keystore), first} {
+			t.Chdir(folder)
+			paths, err := refill.LogsOf(keystore, "")
+			require.NoError(t, errors.Join(err, w.sender.Log.Close()))
+			w.sender.Log, err = refill.OpenLog(paths...)
+			require.NoError(t, err)
+			_ = w.step()
+			w.mine()
+		}
+		w.mined = w.mined[1:]
+		require.Equal(t, []eth.Gwei{5e9}, w.deposits())
+	})
+}
+
+func TestNoErrorHasTheSecretInAnExecutionNodesURL(t *testing.T) {
+	var asked atomic.Value
+	for name, answer := range map[string]http.HandlerFunc{
+		"dropped":    func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"quoted":     func(w http.ResponseWriter, r *http.Request) { http.Error(w, r.RequestURI, http.StatusNotFound) },
+		"redirected": func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, r.RequestURI, http.StatusFound) },
+	} {
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			user, password, _ := r.BasicAuth()
+			asked.Store(user + password + r.RequestURI)
+			answer(w, r)
+		}))
+		t.Cleanup(node.Close)
+		client, err := refill.Dial(t.Context(), "http://SECRET1:SECRET2@"+node.Listener.Addr().String()+"/v2/SECRET3?key=SECRET4")
+		require.NoError(t, err)
+		_, err = client.ChainID(t.Context())
+		require.Error(t, err)
+		require.NotContains(t, err.Error(), "SECRET", name)
+		require.Equal(t, "SECRET1SECRET2/v2/SECRET3?key=SECRET4", asked.Load())
+	}
+	for _, address := range []string{"http://[/SECRET", filepath.Join(t.TempDir(), "SECRET")} {
+		_, err := refill.Dial(t.Context(), address)
+		require.Error(t, err)
+		require.NotContains(t, err.Error(), "SECRET")
+	}
 }

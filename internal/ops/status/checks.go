@@ -104,7 +104,7 @@ var checks = []struct {
 	{"clock_out", facts.clockOut, "Mend NTP on that relay's machine. The relay needs no restart."},
 	{peerTrouble, facts.peerTrouble, "Run `tollgate status --all` to see what each relay says of itself."},
 	{"payload_missed", facts.payloadMissed, "Find the cause with `tollgate slot`, and then run `tollgate resume-stake`."},
-	{"stake_strayed", facts.stakeStrayed, "Check that the block paid the wallet. If not, somebody else is using the builder's key: see docs/money.md."},
+	{"stake_strayed", facts.stakeStrayed, "Check that the block paid the wallet. If not, somebody else is using the builder's key: see docs/money.md. Then accept it with `tollgate resume-stake`."},
 	{"stake_running_out", facts.stakeRunningOut, "Run `tollgate refill-stake`, or read the log of the one that runs unattended."},
 	{"stake_unusable", facts.stakeUnusable, "Look it up in the runbook."},
 	{"no_stake", facts.noStake, "Have the members approve a `wallet` and `max_stake_bid_eth`: see docs/gloas.md."},

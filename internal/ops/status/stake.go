@@ -28,7 +28,11 @@ func (f facts) stakeUnusable(found report) {
 }
 
 func (f facts) stakeRunningOut(found report) {
-	if s := f.Stake; s != nil && s.Runway != nil && s.Pace > 0 && *s.Runway < stake.Notice {
+	switch s := f.Stake; {
+	case s == nil || s.Runway == nil || *s.Runway >= stake.Notice:
+	case s.Pace == 0: // an empty stake spends nothing
+		found("", nil, "the free stake has fallen to %s ETH, which is below max_stake_bid_eth", config.InEther(s.Free))
+	default:
 		found("", nil, "at %s ETH a slot, the free stake falls below max_stake_bid_eth in %d slots", config.InEther(s.Pace), *s.Runway)
 	}
 }

@@ -19,8 +19,11 @@ type Members struct {
 	Network string `json:"network"`
 	Roster
 	Next *Roster `json:"next,omitempty"`
-	// StakeStrayed is set while a recent block that no relay sold has taken stake.
+	// StakeStrayed is set once a block that no relay sold has taken stake, until an operator accepts that.
 	StakeStrayed bool `json:"stake_strayed,omitempty"`
+	// StakeChecked is the builder's balance in gwei, before any block that may yet prove to be such a one. StakeUnchecked is set if the relay knows of no recent one.
+	StakeChecked   uint64 `json:"stake_checked_gwei,string,omitempty"`
+	StakeUnchecked bool   `json:"stake_unchecked,omitempty"`
 }
 
 // Roster is the public part of one.

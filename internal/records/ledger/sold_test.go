@@ -27,3 +27,12 @@ func TestABlockIsASaleOnlyWithTheHashAndValueThatWereSold(t *testing.T) {
 		require.Equal(t, want, stored)
 	}
 }
+
+// A proposer with the builder's key can bid a block that pays itself, and sign that as a bid from the stake.
+func TestAStoredBidThatWasNotStakedExcusesNoBlock(t *testing.T) {
+	n := newNetwork(t)
+	bid := n.bid(1, 0, 30e9, 0, 1)
+	stored, err := n.relays[0].ConfirmBid(t.Context(), stake.Block{Slot: 1, Payload: bid.Rank.BlockHash, Value: 30})
+	require.NoError(t, err)
+	require.False(t, stored)
+}

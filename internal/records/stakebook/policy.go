@@ -38,6 +38,8 @@ func (t *Table) heedPolicy(record []byte) (key []byte) {
 	key = record[:policyKeySize:policyKeySize]
 	if state := stateOf(record); state.IsChosen() && bytes.Equal(key, t.policyKey) {
 		t.adopted(string(state.Value))
+	} else if bytes.Equal(key, noteKey(state.Value)) {
+		t.heedNote(state.Value)
 	}
 	return key
 }

@@ -1,4 +1,4 @@
-// Package stakebook keeps the one stake.Book on every relay's disk, and the copies in step. It also has any policy that the network has adopted.
+// Package stakebook keeps the one stake.Book on every relay's disk, and the copies in step. It also has the stake.History, and any policy that the network has adopted.
 package stakebook
 
 import (
@@ -19,13 +19,16 @@ type Table struct {
 	policyKey []byte
 	adopted   func(text string)
 
-	mu   sync.RWMutex
-	book stake.Book
+	mu      sync.RWMutex
+	book    stake.Book
+	history stake.History
+	// unsent has the records of this relay's notes that no quorum has stored.
+	unsent map[string]bool
 }
 
 // Open fills in the table's name and rules. It calls adopted whenever it meets the network's policy, which must not block.
 func Open(config replicated.Config, network string, adopted func(text string)) (t *Table, err error) {
-	t = &Table{policyKey: policyKey(network), adopted: adopted}
+	t = &Table{policyKey: policyKey(network), adopted: adopted, unsent: map[string]bool{}}
 	config.Name, config.Key, config.Merge, config.Remember = "stake", t.heed, merge, 8
 	config.Load = func(record []byte) { t.heed(record) }
 	if t.Table, err = replicated.Open(config); err != nil {
@@ -63,15 +66,14 @@ func (t *Table) IsBookConfirmed(maxAge time.Duration) bool {
 	return t.IsConfirmed([][]byte{key}, maxAge)
 }
 
-// Record puts news in force here, and waits until a quorum has stored the book. It costs nothing if one has.
+// Record puts news in force here, and waits until a quorum has stored the book and the notes. It costs nothing if one has.
 func (t *Table) Record(ctx context.Context, news stake.Book) error {
 	t.heed(encode(news))
 	book := t.Book()
 	if record := encode(book); book != (stake.Book{}) && !t.IsDurable(record) {
-		_, err := t.Put(ctx, [][]byte{record})
-		return err
+		return t.putWithNotes(ctx, [][]byte{record})
 	}
-	return nil
+	return t.putWithNotes(ctx, nil)
 }
 
 // A record is the book's four numbers, big-endian.
