@@ -95,6 +95,8 @@ func (r *Relay) perform(effect host.Effect) {
 		r.ingest.SetLead(e.Time)
 	case replication.InFlight:
 		r.simulations.InFlight(e.Bid)
+	case admission.Outbidding:
+		r.simulations.Outbidding(e.Bid)
 	case window.Learned:
 		r.validator.Learn(e.Bid.Key.Slot, eth.BlobNames(e.Bid)...)
 		r.proposers.Learned(e.Bid)
@@ -112,9 +114,6 @@ func (r *Relay) perform(effect host.Effect) {
 		r.ingest.TopChanged(e.Bid)
 		r.slots.Leading(e.Bid)
 		r.verdicts.Leading(e.Bid)
-		if !e.Bid.Pledged { // it beats nothing for good
-			r.simulations.Leading(e.Bid)
-		}
 	case headers.Vacant:
 		r.ingest.TopVacated(e.Key)
 		r.verdicts.Vacated(e.Key)

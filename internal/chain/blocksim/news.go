@@ -46,7 +46,7 @@ func (n *news) change(edit func()) {
 		// The key and header have what the ID leaves out: the attributes, and who was paid.
 		if same := n.valid[bid.ID]; same != nil && same.Key == bid.Key && bytes.Equal(same.Header, bid.Header) {
 			spare(errPassedElsewhere)
-		} else if top := n.leading[bid.Key]; top != nil && !top.Replaceable() && top.Rank.Beats(&bid.Rank) && !block.MustRun {
+		} else if top := n.leading[bid.Key]; top != nil && top.Rank.Beats(&bid.Rank) && !block.MustRun {
 			spare(replication.Outbid)
 		}
 	}
@@ -66,8 +66,14 @@ func (q *Queue) InFlight(bid *auction.Bid) {
 	}
 }
 
-// Leading takes the stored bid that now wins its auction.
-func (q *Queue) Leading(bid *auction.Bid) { q.news.change(func() { q.news.leading[bid.Key] = bid }) }
+// Outbidding takes a firm bid that is stored, whether or not it leads its auction.
+func (q *Queue) Outbidding(bid *auction.Bid) {
+	q.news.change(func() {
+		if top := q.news.leading[bid.Key]; top == nil || bid.Rank.Beats(&top.Rank) {
+			q.news.leading[bid.Key] = bid
+		}
+	})
+}
 
 // Forget drops the news of the slots before one.
 func (q *Queue) Forget(oldest auction.Slot) {

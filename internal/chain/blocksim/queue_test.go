@@ -103,7 +103,7 @@ func (r *region) bid(ctx context.Context, relay int, b Block) (auction.Code, tim
 		if code == "" {
 			q.Valid(b.Bid)
 			q.InFlight(b.Bid)
-			time.AfterFunc(200*time.Millisecond, func() { q.Leading(b.Bid) })
+			time.AfterFunc(200*time.Millisecond, func() { q.Outbidding(b.Bid) })
 		}
 	}
 	return code, time.Since(start)

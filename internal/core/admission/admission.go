@@ -43,6 +43,7 @@ type Replicator interface {
 	Underway(auction.Key, *auction.Rank) bool
 	Lead() time.Duration
 	Liveness
+	Prospects
 	Choose(auction.Slot) placement.Placement
 	TransferTime(bytes int) time.Duration
 	Striped(placement.Placement) bool
@@ -50,6 +51,16 @@ type Replicator interface {
 	Pledge(replication.Upload, placement.Placement)
 	Start(host.RequestID, replication.Upload, placement.Placement)
 }
+
+// Prospects says which bids and whose offers are not expected to be sold, and whether it is the others' turn.
+type Prospects interface {
+	Futile(step auction.Hash) bool
+	Doubts(auction.Key, *auction.PublicKey) bool
+	Stalled(auction.Key) bool
+}
+
+// Outbidding is an effect: a firm bid is stored, so no lower one of its auction needs any more work.
+type Outbidding struct{ Bid *auction.Bid }
 
 // Config is what admission works with.
 type Config struct {
@@ -86,7 +97,7 @@ type Admission struct {
 	// standbys are in order of arrival, and may have left their queues.
 	standbys []standby
 	lead     lead
-	// beaten are the unread offers whose refusal waits for a quorum's news, in order of arrival.
+	// beaten are the offers whose refusal waits for a quorum's news, in order of the news that they need.
 	beaten   []*beaten
 	beatenOf map[accountName]int
 	// lastOutbid is kept so that a beaten bid allocates nothing.
@@ -120,7 +131,7 @@ func New(h *host.Host, config Config) *Admission {
 		a.pools[class] = newPool()
 	}
 	a.watch.Host = h
-	a.scheduler = scheduler{flights: flights{watch: &a.watch, regions: config.Replicator, Host: h, transferTime: config.Replicator.TransferTime}, bar: config.Replicator.Bar, underway: config.Replicator.Underway, strangersDisk: &a.strangersDisk}
+	a.scheduler = scheduler{flights: flights{watch: &a.watch, regions: config.Replicator, prospects: config.Replicator, Host: h, transferTime: config.Replicator.TransferTime}, bar: config.Replicator.Bar, underway: config.Replicator.Underway, strangersDisk: &a.strangersDisk}
 	return a
 }
 
@@ -183,6 +194,7 @@ func (a *Admission) Tick() {
 // Stored refuses the waiting bids that a newly stored one beats, and returns the credit of those that it has passed.
 func (a *Admission) Stored(bid *auction.Bid) {
 	if !bid.Replaceable() {
+		a.Emit(Outbidding{bid})
 		a.evict(bid.Key, &bid.Rank, replication.Outbid)
 	}
 	a.scheduler.passed(bid)

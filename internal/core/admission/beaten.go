@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/gossip"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/tips"
 )
@@ -13,6 +16,9 @@ import (
 // A trace names no attributes, so an unread bid that seems beaten may be for a new auction on the same parent
 // that is still on its way here. Unless it names its root, it is answered only once a quorum has been heard since it came.
 // Its builder may still be ahead of them all, so it is not called outbid: the answer names the root on which it would be.
+//
+// The better bid may be known only to this relay, or to a few that are cut off with it, and never be sold.
+// So no bid is called beaten until a quorum has answered a pull that left after the better one had come.
 
 var rootUnknown = auction.Refuse(auction.Unavailable, "a better bid has this parent hash, but this relay has yet to hear on which beacon root")
 
@@ -38,22 +44,55 @@ func (a *Admission) countBeaten(offer *Offer, change int) {
 
 type beaten struct {
 	Offer
-	arrived time.Duration
+	// It is answered once the relay is fresh as of needs.
+	arrived, needs time.Duration
+	// read is set if its payload has shown which auction it is for.
+	read bool
+}
+
+// beatenSince returns the freshness that shows a quorum to have heard of a bid which beats an offer.
+func (a *Admission) beatenSince(offer *Offer) time.Duration {
+	if found := a.config.Window.Find(offer.Key); found != nil {
+		if step, beaten := found.Register.FirstToBeat(&offer.Rank); beaten {
+			return step.MergedAt + gossip.LongestHold
+		}
+	}
+	return freshness.Never
+}
+
+// Outbid answers for a bid that has been read, and that a stored one beats.
+func (a *Admission) Outbid(request host.RequestID, bid *auction.Bid) {
+	offer := Offer{Request: request, Key: bid.Key, Rank: bid.Rank}
+	if needs := a.beatenSince(&offer); a.config.Gossip.FreshAt(bid.Key.Slot) >= needs {
+		a.Refuse(request, replication.Outbid)
+	} else {
+		a.await(&beaten{Offer: offer, needs: needs, read: true})
+	}
+}
+
+// await keeps the order, since an offer that has queued for a grant came before those at the back, and its news may come sooner.
+func (a *Admission) await(b *beaten) {
+	at := sort.Search(len(a.beaten), func(i int) bool { return a.beaten[i].needs > b.needs })
+	a.beaten = slices.Insert(a.beaten, at, b)
 }
 
 // refuseUnread answers an offer whose payload has not been seen, unless that must wait.
 func (a *Admission) refuseUnread(offer Offer, arrived time.Duration, refusal *auction.Refusal) {
-	switch sender, all := payers(&offer); {
-	case refusal != replication.Outbid:
+	if refusal != replication.Outbid {
 		a.Refuse(offer.Request, refusal)
-	case a.isPlacedSurely(&offer) || a.config.Gossip.FreshAt(offer.Key.Slot) >= arrived:
+		return
+	}
+	needs := a.beatenSince(&offer)
+	if !a.isPlacedSurely(&offer) {
+		needs = max(needs, arrived)
+	}
+	switch sender, all := payers(&offer); {
+	case a.config.Gossip.FreshAt(offer.Key.Slot) >= needs:
 		a.Refuse(offer.Request, a.outbid(&offer))
 	case a.beatenOf[sender] >= maxBeatenOfSender, a.beatenOf[all] >= maxBeatenOfClass:
 		a.Refuse(offer.Request, queueFull)
 	default:
-		// An offer that has queued for a grant came before those at the back, and its news comes sooner.
-		at := sort.Search(len(a.beaten), func(i int) bool { return a.beaten[i].arrived > arrived })
-		a.beaten = slices.Insert(a.beaten, at, &beaten{offer, arrived})
+		a.await(&beaten{Offer: offer, arrived: arrived, needs: needs})
 		a.countBeaten(&offer, +1)
 	}
 }
@@ -81,17 +120,28 @@ func (a *Admission) isPlacedSurely(offer *Offer) bool {
 // Heard screens again the beaten offers that have waited for a quorum's news, or can wait no longer.
 func (a *Admission) Heard() {
 	for len(a.beaten) > 0 {
-		b, gossip := a.beaten[0], a.config.Gossip
-		freshAt := gossip.FreshAt(b.Key.Slot)
-		if freshAt < b.arrived && a.Now-freshAt <= cutOffLimit && b.Key.Slot >= a.config.Window.Oldest() {
+		b, news := a.beaten[0], a.config.Gossip
+		freshAt, over := news.FreshAt(b.Key.Slot), b.Key.Slot < a.config.Window.Oldest()
+		if freshAt < b.needs && a.Now-freshAt <= cutOffLimit && !over {
 			return
 		}
-		a.countBeaten(&b.Offer, -1)
-		a.beaten[0], a.beaten, b.Key = nil, a.beaten[1:], a.place(&b.Offer)
-		if freshAt >= b.arrived && a.isBeaten(&b.Offer) && gossip.Standing(b.Key) < tips.Unvouched {
-			a.Refuse(b.Request, a.outbid(&b.Offer)) // even if the auction has closed meanwhile
-		} else {
-			a.take(b.Offer, b.arrived)
+		switch a.beaten[0], a.beaten = nil, a.beaten[1:]; {
+		case !b.read:
+			a.screenAgain(b, freshAt)
+		case freshAt >= b.needs:
+			a.Refuse(b.Request, replication.Outbid)
+		default:
+			a.Refuse(b.Request, a.whyShut(b.Key))
 		}
+	}
+}
+
+func (a *Admission) screenAgain(b *beaten, freshAt time.Duration) {
+	a.countBeaten(&b.Offer, -1)
+	b.Key = a.place(&b.Offer)
+	if freshAt >= b.needs && a.isBeaten(&b.Offer) && a.config.Gossip.Standing(b.Key) < tips.Unvouched {
+		a.refuseUnread(b.Offer, b.arrived, replication.Outbid) // even if the auction has closed meanwhile
+	} else {
+		a.take(b.Offer, b.arrived)
 	}
 }

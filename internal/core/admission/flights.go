@@ -65,10 +65,11 @@ func (f *flight) shipped() bool { return f.id != auction.Hash{} }
 type flights struct {
 	*host.Host
 	gauge
-	room    room
-	scales  scales
-	watch   *watch
-	regions Liveness
+	room      room
+	scales    scales
+	watch     *watch
+	regions   Liveness
+	prospects Prospects
 	// No replaceable bid stands in for another, so no region yields those. Each that launches them shares the network until its time here.
 	sharesUntil [roster.MaxRegions]time.Duration
 	// For firm bids a region allows only for queues, and for rivals that are better placed. Those count twice, so that the best keeps its pace.
@@ -189,7 +190,7 @@ func (f *flight) believedUntil() time.Duration {
 // outranked reports whether a better bid is being uploaded, which will park this one if it is valid.
 func (fs *flights) outranked(by []*flight, key auction.Key, rank *auction.Rank) bool {
 	return slices.ContainsFunc(by, func(f *flight) bool {
-		return fs.Now < f.believedUntil() && f.key == key && !rank.Beats(&f.rank) && (!f.replaceable || *rank == f.rank)
+		return fs.Now < f.believedUntil() && f.key == key && !rank.Beats(&f.rank) && (!f.replaceable && !fs.doubts(f) || *rank == f.rank)
 	})
 }
 
@@ -197,9 +198,11 @@ func (fs *flights) outranked(by []*flight, key auction.Key, rank *auction.Rank) 
 // It has no longer for those than it could have taken over its upload.
 func (fs *flights) onTrial(among []*flight, key auction.Key, rank *auction.Rank) bool {
 	return slices.ContainsFunc(among, func(f *flight) bool {
-		return !f.uploading && !f.refused && !f.replaceable && fs.Now < f.overdueAt && f.key == key && f.rank.Beats(rank)
+		return !f.uploading && !f.refused && !f.replaceable && !f.proven && fs.Now < f.overdueAt && f.key == key && f.rank.Beats(rank) && !fs.doubts(f)
 	})
 }
+
+func (fs *flights) doubts(f *flight) bool { return fs.prospects.Doubts(f.key, &f.rank.Builder) }
 
 // stuck returns the relays whose bids do not land, though no queue explains that.
 func (fs *flights) stuck() (relays []roster.RelayID) {

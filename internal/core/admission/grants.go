@@ -18,11 +18,21 @@ const (
 	probeAfter, schedulerSilence = 2 * wantRefresh, 8 * wantRefresh
 )
 
+// contender returns the offer that should have this relay's next grant, if any. Those that are not expected to be sold get every other one at most.
+func (a *Admission) contender(q *queue) *waiting {
+	if prospects := a.config.Replicator; q.waiting > 0 && prospects.Stalled(q.key) {
+		if w := a.contenderAmong(q, func(w *waiting) bool { return !prospects.Doubts(q.key, &w.Rank.Builder) }); w != nil {
+			return w
+		}
+	}
+	return a.contenderAmong(q, func(*waiting) bool { return true })
+}
+
 // firmContender returns the best firm offer that is valid or whose sender is believed, or nil if a bid in flight beats it.
 // A stranger's waits while it has no share of the disks, so that what room there is goes to the best and not the luckiest.
-func (a *Admission) firmContender(q *queue) (best *waiting) {
+func (a *Admission) firmContender(q *queue, among func(*waiting) bool) (best *waiting) {
 	consider := func(w *waiting) (tryNext bool) {
-		if a.diskIsSpent(w.account) {
+		if a.diskIsSpent(w.account) || !among(w) {
 			return true
 		}
 		if best == nil || w.Rank.Beats(&best.Rank) {

@@ -55,7 +55,11 @@ func (a *Admission) redeem(w *waiting, pledged *auction.Bid, upload replication.
 		if w.launched {
 			a.tellScheduler(&message.Sent{Key: offered, Rank: w.Rank, Done: true, Returned: true})
 		}
-		a.config.PledgeFailed(w.Request, pledged, refusal, pledged == w.staged || a.isSecured(pledged, upload))
+		if refusal.Code == auction.Outbid {
+			a.Outbid(w.Request, pledged)
+		} else {
+			a.config.PledgeFailed(w.Request, pledged, refusal, pledged == w.staged || a.isSecured(pledged, upload))
+		}
 	case w.Key.Slot < a.config.Window.Oldest():
 		a.refuse(a.config.Window.WhyOver(w.Key.Slot), w)
 	default:

@@ -119,13 +119,13 @@ func (a *Admission) sweepReplaced() {
 
 // isNeeded reports whether an offer waits only for its turn, and not for others to fall. It then has as long as a firm one.
 func (a *Admission) isNeeded(w *waiting) bool {
-	return !a.config.Replicator.Bar(w.Key).Beats(&w.Rank) && a.config.Lanes.Field(w.Key).Wants(&w.Rank, w.Sequence)
+	return !a.config.Replicator.Bar(w.Key).Beats(&w.Rank) && a.config.Lanes.Field(w.Key, a.config.Replicator.Futile).Wants(&w.Rank, w.Sequence)
 }
 
-// contender returns the offer that should have this relay's next grant, if any. An urgent
+// contenderAmong returns the one of some offers that should go first, if any. An urgent
 // one gives the auction a floor or a runner-up, and goes before better bids that only raise its top.
-func (a *Admission) contender(q *queue) (best *waiting) {
-	best, q.urgent = a.firmContender(q), false
+func (a *Admission) contenderAmong(q *queue, among func(*waiting) bool) (best *waiting) {
+	best, q.urgent = a.firmContender(q, among), false
 	if best == nil {
 		q.firmSince = host.Forever
 	} else if q.firmSince = min(q.firmSince, a.Now); a.Now-q.firmSince >= floorPatience && a.config.Window.Lanes(q.key).Any() {
@@ -134,13 +134,13 @@ func (a *Admission) contender(q *queue) (best *waiting) {
 	if len(q.replaceable.of) == 0 {
 		return best
 	}
-	field, bar := a.config.Lanes.Field(q.key), a.config.Replicator.Bar(q.key)
+	field, bar := a.config.Lanes.Field(q.key, a.config.Replicator.Futile), a.config.Replicator.Bar(q.key)
 	q.replaceable.byRank.Descend(func(w *waiting) bool {
 		if bar.Beats(&w.Rank) || field.Excludes(&w.Rank) {
 			return false
 		}
 		believed := w.upload != nil || !w.account.busy() && w.account.credit.good(a.Now)
-		if !believed || !field.Wants(&w.Rank, w.Sequence) || a.isReplaced(&w.Offer) {
+		if !believed || !among(w) || !field.Wants(&w.Rank, w.Sequence) || a.isReplaced(&w.Offer) {
 			return true
 		}
 		urgent := field.Lacks(w.Rank.Builder)

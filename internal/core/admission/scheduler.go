@@ -186,6 +186,9 @@ func (s *scheduler) ready(wants []want, inFlight []*flight) (_ want, found bool)
 // best returns the best bid of the auction whose turn it is. A bid waits for a better one's upload and verdict, but never for a worse one's.
 func (s *scheduler) best(wants []want, inFlight []*flight) (best want, found bool) {
 	for _, w := range wants {
+		if s.prospects.Stalled(w.Key) {
+			w.Urgent = !s.prospects.Doubts(w.Key, &w.Rank.Builder)
+		}
 		if (!found || w.Key == best.Key && w.precedes(&best)) && !s.outranked(inFlight, w.Key, &w.Rank) && !s.awaitsVerdict(&w, inFlight) && !s.isFull(w.from.Peer, inFlight) {
 			best, found = w, true
 		}

@@ -211,9 +211,12 @@ func (a *Admission) expire() {
 func (a *Admission) refuse(refusal *auction.Refusal, offers ...*waiting) {
 	for _, w := range offers {
 		a.count(w.account, -1)
-		if w.upload == nil {
+		switch {
+		case w.upload == nil:
 			a.refuseUnread(w.Offer, w.arrived, refusal)
-		} else {
+		case refusal.Code == auction.Outbid:
+			a.Outbid(w.Request, cmp.Or(w.upload.Bid, &auction.Bid{Key: w.Key, Rank: w.Rank}))
+		default:
 			a.Refuse(w.Request, refusal)
 		}
 	}

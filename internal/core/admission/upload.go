@@ -177,7 +177,7 @@ func (a *Admission) Validated(request host.RequestID, upload replication.Upload,
 	case q == nil:
 		a.refuse(unannounced, w)
 	case refusal != nil:
-		w.upload = &upload // it has been read, so if it is outbid that needs no quorum's news
+		w.upload = &upload // it has been read, so its auction is known
 		a.refuse(refusal, w)
 	default:
 		a.requeue(q, w)

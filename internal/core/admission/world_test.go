@@ -161,4 +161,10 @@ func unlisted(address string, builder byte) Offer {
 	return Offer{Rank: rank(0, builder), Sender: address}
 }
 
+func (*relay) Doubts(auction.Key, *auction.PublicKey) bool { return false }
+
+func (*relay) Futile(auction.Hash) bool { return false }
+
+func (*relay) Stalled(auction.Key) bool { return false }
+
 func (*relay) Pledge(replication.Upload, placement.Placement) {}

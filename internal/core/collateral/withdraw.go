@@ -25,7 +25,7 @@ type Forfeit struct {
 // One that is not known to be secured is withdrawn all the same, but puts no collateral on hold.
 func (k *Keeper) Failed(request host.RequestID, bid *auction.Bid, refusal *auction.Refusal, secured bool) {
 	switch refusal.Code {
-	case auction.Outbid, auction.Overloaded: // it was never run
+	case auction.Overloaded: // it was never run
 		k.Refuse(request, refusal)
 	case auction.SimulationFailed:
 		if secured {

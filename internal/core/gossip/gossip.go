@@ -163,7 +163,7 @@ func (g *Gossip) Merge(bid *auction.Bid, visibleAt time.Duration, holders []rost
 // stepOf gives a step its deadline. Had it been acknowledged before the instant as of which this relay is fresh,
 // the relay would have it or a better one already. So the promise of freshness cannot fall due any sooner.
 func (g *Gossip) stepOf(bid *auction.Bid, visibleAt time.Duration) register.Step {
-	step := register.Step{Bid: bid, VisibleAt: visibleAt, Deadline: g.FreshAt(bid.Key.Slot) + MaxStaleness, NewAt: freshness.Never}
+	step := register.Step{Bid: bid, VisibleAt: visibleAt, Deadline: g.FreshAt(bid.Key.Slot) + MaxStaleness, NewAt: freshness.Never, MergedAt: g.host.Now}
 	if g.parts.VouchesFrom() <= bid.Key.Slot {
 		step.NewAt = g.host.Now
 	}

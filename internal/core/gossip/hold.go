@@ -16,6 +16,9 @@ import (
 // maxHeld is far more than one round's pulls from every other region.
 const maxHeld = 256
 
+// LongestHold is how long a pull waits for a poll or a feed.
+const LongestHold = longestRound
+
 type heldPull struct {
 	from host.Route
 	pull *message.Pull

@@ -18,6 +18,7 @@ const (
 // flight is a replaceable bid that is being stored.
 type flight struct {
 	bid     *auction.Bid
+	step    auction.Hash
 	heardAt time.Duration
 }
 
@@ -28,7 +29,7 @@ func (k *Keeper) Valid(bid *auction.Bid) {
 	}
 	k.inFlight = slices.DeleteFunc(k.inFlight, func(f flight) bool { return k.Now-f.heardAt > flightLimit })
 	if !slices.ContainsFunc(k.inFlight, func(f flight) bool { return f.bid.Sequence == bid.Sequence && f.bid.ID == bid.ID }) {
-		k.inFlight = append(k.inFlight, flight{bid, k.Now})
+		k.inFlight = append(k.inFlight, flight{bid, bid.StepID(), k.Now})
 	}
 }
 
@@ -41,6 +42,11 @@ func (k *Keeper) landed(bid *auction.Bid) {
 
 // standingOf yields a builder's replaceable bids on a parent that no stored step replaces, and whether each can be counted on.
 func (k *Keeper) standingOf(key auction.Key, builder *auction.PublicKey) iter.Seq2[*auction.Bid, bool] {
+	return k.standingBut(nil, key, builder)
+}
+
+// standingBut also counts on no futile one.
+func (k *Keeper) standingBut(futile func(step auction.Hash) bool, key auction.Key, builder *auction.PublicKey) iter.Seq2[*auction.Bid, bool] {
 	return func(yield func(*auction.Bid, bool) bool) {
 		lane := k.window.Lanes(key).Of(*builder)
 		top := lane.Top()
@@ -48,7 +54,7 @@ func (k *Keeper) standingOf(key auction.Key, builder *auction.PublicKey) iter.Se
 			return
 		}
 		for _, f := range k.inFlight {
-			if f.bid.Rank.Builder == *builder && f.bid.Key.Bare() == key.Bare() && (top == nil || top.CompareInLane(f.bid) < 0) && !yield(f.bid, k.Now-f.heardAt < parkLimit) {
+			if f.bid.Rank.Builder == *builder && f.bid.Key.Bare() == key.Bare() && (top == nil || top.CompareInLane(f.bid) < 0) && !yield(f.bid, k.Now-f.heardAt < parkLimit && (futile == nil || !futile(f.step))) {
 				return
 			}
 		}
@@ -59,13 +65,14 @@ func (k *Keeper) standingOf(key auction.Key, builder *auction.PublicKey) iter.Se
 type Field struct {
 	keeper *Keeper
 	key    auction.Key
+	futile func(step auction.Hash) bool
 	// leaders are best first. There is one more than are kept, since a builder does not count against itself.
 	leaders []*auction.Rank
 }
 
-// Field returns an auction's.
-func (k *Keeper) Field(key auction.Key) Field {
-	f := Field{k, key, make([]*auction.Rank, 0, keep+2)}
+// Field returns an auction's. It leaves out the bids in flight that are not expected to be stored.
+func (k *Keeper) Field(key auction.Key, futile func(step auction.Hash) bool) Field {
+	f := Field{k, key, futile, make([]*auction.Rank, 0, keep+2)}
 	for _, flight := range slices.Backward(k.inFlight) {
 		f.enter(flight.bid)
 	}
@@ -87,7 +94,7 @@ func (f *Field) enter(bid *auction.Bid) {
 }
 
 func (f Field) latestOf(builder *auction.PublicKey) (latest *auction.Bid) {
-	for bid, sure := range f.keeper.standingOf(f.key, builder) {
+	for bid, sure := range f.keeper.standingBut(f.futile, f.key, builder) {
 		if sure && bid.Key == f.key && (latest == nil || bid.Sequence > latest.Sequence) {
 			latest = bid
 		}

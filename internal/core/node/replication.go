@@ -5,6 +5,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/gossip"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -26,6 +27,10 @@ func (v forReplication) WhyNotAcknowledge(key auction.Key) *auction.Refusal {
 		return gossip.AheadOfQuorum
 	}
 	return nil
+}
+
+func (v forReplication) Outbid(request host.RequestID, bid *auction.Bid) {
+	v.n.admission.Outbid(request, bid)
 }
 
 func (v forReplication) Asked() bool { return v.n.gossip.Asked() }

@@ -33,7 +33,7 @@ type Step struct {
 	PassedOver bool
 	// Batched is set for a cut that came in a batch, by which gossip passes it on.
 	Batched bool
-	// MergedAt is the monotonic time at which it came to a lane.
+	// MergedAt is the monotonic time at which it came to this relay.
 	MergedAt time.Duration
 }
 

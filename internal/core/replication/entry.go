@@ -176,12 +176,13 @@ func (r *Replicator) durable(x *replication) bool { return r.Roster.MostRegions(
 // acknowledgeIfSaved answers the builder once the bid is durable and a quorum has
 // it or better. Being durable is not enough: were this relay to die, a reader
 // could be fresh for most regions and still not have heard of the bid.
+// Votes for a beaten bid do not show that it has its second opinion.
 func (r *Replicator) acknowledgeIfSaved(id auction.Hash) {
 	for _, x := range r.replications {
 		if x.Bid.StepID() != id {
 			continue
 		}
-		if r.remiss &^= x.facts.durable; !x.saved && r.durable(x) && r.Roster.IsQuorum(x.votes.Unexpired(r.Now)) {
+		if r.remiss &^= x.facts.durable; !x.saved && !x.facts.unseconded && r.durable(x) && r.Roster.IsQuorum(x.votes.Unexpired(r.Now)) {
 			x.saved, x.nextAt, r.savedIn = true, r.After(spreadAfter), x.Bid.Key
 			r.Counts.Saved++
 			if refusal := r.node.WhyNotAcknowledge(x.Bid.Key); refusal != nil {
@@ -224,9 +225,9 @@ func (r *Replicator) supervise(x *replication) (finished bool) {
 		return true
 	case durable && !r.Due(x.votesDue):
 		return false
-	case beaten && !durable:
-		// More copies of a loser would only add to whatever is slowing things down.
-		r.Refuse(x.request, Outbid)
+	case beaten && (!durable || x.facts.unseconded):
+		// More copies or runs of a loser would only add to whatever is slowing things down.
+		r.node.Outbid(x.request, x.Bid)
 		return true
 	case r.Now-x.started > usualLimit && r.Now-x.started > r.limit():
 		r.Refuse(x.request, notSaved)

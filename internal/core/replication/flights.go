@@ -21,18 +21,15 @@ type InFlight struct{ Bid *auction.Bid }
 
 // noteInFlight parks lower bids behind a firm one that is being stored, pledged or not. Trying it again does not renew that.
 func (r *Replicator) noteInFlight(f *facts) {
-	if f.bid.Sequence != 0 {
-		return
-	}
 	r.inFlight = slices.DeleteFunc(r.inFlight, func(other *facts) bool {
-		return other == f || r.Now-other.latestAt > usualLimit || !other.bid.Rank.Beats(r.storedRank(other.bid.Key))
+		return other == f || r.Now-other.latestAt > usualLimit || !other.bid.Rank.Beats(r.storedRank(other.bid.Key)) || other.bid.Sequence != 0 && !r.lags(other)
 	})
 	for _, other := range r.inFlight {
 		if other.entry == f.entry {
 			f.drySince = min(f.drySince, other.drySince)
 		}
 	}
-	if f.latestAt == 0 && !r.isFutile(f) {
+	if f.latestAt == 0 && f.bid.Sequence == 0 && !r.isFutile(f) {
 		r.Emit(InFlight{f.bid})
 	}
 	f.latestAt, r.inFlight = r.Now, append(r.inFlight, f)
@@ -46,11 +43,6 @@ func (r *Replicator) noteLanded(f *facts) {
 	}
 }
 
-// isFutile reports whether a bid comes from another relay whose bids do not land. Each new one would hold the rest back again.
-func (r *Replicator) isFutile(f *facts) bool {
-	return f.entry != r.Self.ID && f.firstAt-f.drySince > overtakenLimit+r.Peers.Backlog()
-}
-
 // Bar returns the rank that a bid must reach to be worth replicating.
 func (r *Replicator) Bar(key auction.Key) *auction.Rank {
 	return r.best(key, func(f *facts) bool { return r.Now-f.firstAt < parkLimit+r.Peers.Backlog() })
@@ -60,7 +52,7 @@ func (r *Replicator) Bar(key auction.Key) *auction.Rank {
 // would gain nothing: whatever way a second copy took, the first could have taken.
 func (r *Replicator) Underway(key auction.Key, rank *auction.Rank) bool {
 	return rank.Beats(r.storedRank(key)) && slices.ContainsFunc(r.inFlight, func(f *facts) bool {
-		if f.bid.Rank != *rank || f.bid.Key != key || r.Now-f.firstAt >= parkLimit {
+		if f.bid.Rank != *rank || f.bid.Key != key || f.bid.Sequence != 0 || r.Now-f.firstAt >= parkLimit {
 			return false
 		}
 		if f.bid.Pledged && len(f.receipts) >= r.Roster.Majority() { // it is on time, and awaits its verdict
@@ -91,7 +83,7 @@ func (r *Replicator) overtaken(bid *auction.Bid) bool {
 func (r *Replicator) best(key auction.Key, counts func(*facts) bool) *auction.Rank {
 	best := r.storedRank(key)
 	for _, f := range r.inFlight {
-		if counts(f) && !r.isFutile(f) && f.bid.Rank.Beats(best) && f.bid.Key == key {
+		if f.bid.Sequence == 0 && counts(f) && f.bid.Rank.Beats(best) && f.bid.Key == key && !r.isFutile(f) {
 			best = &f.bid.Rank
 		}
 	}

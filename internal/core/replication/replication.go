@@ -81,6 +81,8 @@ type Node interface {
 	Vote(auction.Key) bool
 	// WhyNotAcknowledge says why a bid that has been saved in an auction would not be served.
 	WhyNotAcknowledge(auction.Key) *auction.Refusal
+	// Outbid answers for a bid that a stored one beats.
+	Outbid(host.RequestID, *auction.Bid)
 	// Asked reports whether proposers may be asking for headers.
 	Asked() bool
 	// Seconded reports whether a bid needs no further simulator's opinion. SeekSecond sees that it gets one, and that the voters hear.
@@ -117,13 +119,15 @@ type Replicator struct {
 	facts    map[auction.Hash]*facts
 	inFlight []*facts
 	owed     []owedVote
+	// prospects has each auction's valid bids that may not be stored yet, oldest first.
+	prospects map[auction.Key][]*facts
 	// unseconded wait for an opinion.
 	unseconded []*facts
 }
 
 // New returns a replicator, which expects payloads to travel at the given rate.
 func New(h *host.Host, w *window.Window, stamps *visibility.Table, node Node, bytesPerSecond int) *Replicator {
-	return &Replicator{Host: h, window: w, stamps: stamps, node: node, bytesPerSecond: bytesPerSecond, facts: map[auction.Hash]*facts{}}
+	return &Replicator{Host: h, window: w, stamps: stamps, node: node, bytesPerSecond: bytesPerSecond, facts: map[auction.Hash]*facts{}, prospects: map[auction.Key][]*facts{}}
 }
 
 // Receive handles a message that is replication's, and ignores any other.
@@ -155,6 +159,7 @@ func (r *Replicator) Tick() {
 // Forget drops what concerns the slots that have left the window.
 func (r *Replicator) Forget() {
 	maps.DeleteFunc(r.facts, func(_ auction.Hash, f *facts) bool { return f.slot < r.window.Oldest() })
+	maps.DeleteFunc(r.prospects, func(key auction.Key, _ []*facts) bool { return key.Slot < r.window.Oldest() })
 	r.inFlight = slices.DeleteFunc(r.inFlight, func(f *facts) bool { return f.slot < r.window.Oldest() })
 	r.unseconded = slices.DeleteFunc(r.unseconded, func(f *facts) bool { return f.slot < r.window.Oldest() })
 }

@@ -8,7 +8,7 @@ import "slices"
 // isSeconded reports whether a bid may enter the register once most regions hold it, and otherwise has it wait for Seconded.
 func (r *Replicator) isSeconded(f *facts) bool {
 	seconded := r.node.Seconded(f.bid)
-	if !seconded && !slices.Contains(r.unseconded, f) {
+	if f.unseconded = !seconded; !seconded && !slices.Contains(r.unseconded, f) {
 		r.unseconded = append(r.unseconded, f)
 	}
 	return seconded
@@ -19,6 +19,8 @@ func (r *Replicator) Seconded() {
 	waiting := r.unseconded
 	r.unseconded = nil
 	for _, f := range waiting {
-		r.mergeIfStored(f)
+		if r.mergeIfStored(f); !f.unseconded {
+			r.acknowledgeIfSaved(f.bid.StepID())
+		}
 	}
 }

@@ -18,6 +18,7 @@ type facts struct {
 	// bid is nil until it is known to be valid, and entry is the first relay that said so.
 	bid      *auction.Bid
 	entry    roster.RelayID
+	record   *window.Record
 	receipts register.Receipts
 	// durable are the regions that are known to hold it, by their receipts or by a vote.
 	durable roster.Regions
@@ -25,6 +26,8 @@ type facts struct {
 	firstAt, latestAt time.Duration
 	// drySince is since when its entry relay has had bids in flight, with none stored.
 	drySince time.Duration
+	// unseconded is set while it lacks a simulator's opinion.
+	unseconded bool
 	// launch is set if it entered here, and copy if this relay has issued a receipt for it.
 	launch *launch
 	copy   *message.Copy
@@ -57,10 +60,12 @@ func (r *Replicator) learn(bid *auction.Bid, date message.Date) (*window.Auction
 		return nil, nil
 	}
 	f := r.factsOf(bid.Key.Slot, bid.StepID())
-	if f.bid == nil {
-		f.entry, f.firstAt, f.drySince = date.Entry, r.Now, r.Now
+	isNew := f.bid == nil
+	if f.bid = record.Bid; isNew {
+		f.record, f.entry, f.firstAt, f.drySince = record, date.Entry, r.Now, r.Now
+		r.isSeconded(f)
+		r.noteProspect(f)
 	}
-	f.bid = record.Bid
 	r.stamps.Expect(f.bid, date)
 	return a, f
 }

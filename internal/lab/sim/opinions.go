@@ -47,11 +47,16 @@ func (p *process) giveOpinion(job opinions.Simulate, by time.Duration) {
 	}
 }
 
+func (b *bid) isSeconded() bool { return !b.staked || b.passedBy.Len() >= 2 }
+
+// canBeSeconded is false for stake that the simulators of all regions but one refuse.
+func (b *bid) canBeSeconded() bool { return !b.staked || b.foolsOnly.Len() != 1 }
+
 func (w *world) checkSeconded(p *process, served *bid) {
 	if served == nil || !served.staked {
 		return
 	}
-	if w.count("checked: stake is seconded"); served.passedBy.Len() < 2 {
-		w.violate(Seconded, "%v signs for %v, which %d regions have passed", p, served, served.passedBy.Len())
+	if w.count("checked: stake is seconded"); !served.isSeconded() {
+		w.violate(Seconded, "%v acknowledges or signs for %v, which %d regions have passed", p, served, served.passedBy.Len())
 	}
 }

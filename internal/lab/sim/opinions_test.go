@@ -72,8 +72,6 @@ func TestNoBlockIsSignedForOnOneSimulatorsWord(t *testing.T) {
 		s.runWhile(func() bool { return !flawed.acked() && flawed.refusal == nil })
 		s.runFor(staleLimit)
 		require.False(t, flawed.acked())
-		// The check takes it for a sound bid.
-		s.violations = slices.DeleteFunc(s.violations, func(v Violation) bool { return v.Property == Available })
 		for region := range s.roster.Regions() {
 			signed, _ := s.signedAt(s.follower(region), key)
 			require.Same(t, sound, signed)

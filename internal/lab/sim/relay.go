@@ -297,6 +297,7 @@ func (p *process) perform(effect host.Effect) {
 		p.answer(e)
 	case headers.Leading:
 		p.world.noteLeading(p, e.Bid.Key, e.Bid)
+	case admission.Outbidding:
 		p.spareBeaten(e.Bid)
 	case headers.Vacant:
 		p.world.noteLeading(p, e.Key, nil)

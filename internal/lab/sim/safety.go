@@ -109,13 +109,14 @@ func (w *world) checkBidAnswer(p *process, b *bid, a host.Answer) {
 	case a.Refusal == nil:
 		w.count("bid: saved")
 		w.checkAck(p, b)
+		w.checkSeconded(p, b)
 	case saysBeaten(a.Refusal):
 		w.checkOutbid(p, b, a.Refusal)
 	case a.Refusal == gossip.AheadOfQuorum, a.Refusal.Code == auction.WrongAttributes && b.flaw == nil:
 		w.checkOverruled(p, b)
 	default:
 		w.checkReorgRefusal(p, b.Key, a.Refusal)
-		if b.builder < honestBuilders && !w.excuses("a bid, as nobody vouches for an auction that it may be for", a.Refusal == gossip.Unvouched && w.lostItsAuction(p, b)) {
+		if b.builder < honestBuilders && b.canBeSeconded() && !w.excuses("a bid, as nobody vouches for an auction that it may be for", a.Refusal == gossip.Unvouched && w.lostItsAuction(p, b)) {
 			w.checkAvailable(p, b.Key, a.Refusal, b.offeredAt)
 		}
 	}
@@ -139,7 +140,7 @@ func (w *world) checkOutbid(p *process, b *bid, refusal *auction.Refusal) {
 	}
 	for _, key := range keys {
 		if slices.ContainsFunc(w.ledger.byKey[key], func(rival *bid) bool {
-			return rival.sequence == 0 && rival.flaw == nil && w.stored(rival) && rival.Rank.Beats(&b.Rank)
+			return rival.sequence == 0 && rival.flaw == nil && rival.isSeconded() && w.stored(rival) && rival.Rank.Beats(&b.Rank)
 		}) {
 			return
 		}

@@ -60,7 +60,7 @@ func (t *ticket) report() {
 	case t.Stage == turns.Ended:
 	case t.Stage == turns.Running:
 		t.tell()
-	case top != nil && !top.Replaceable() && top.Rank.Beats(&t.Rank):
+	case top != nil && top.Rank.Beats(&t.Rank):
 		t.leave(turns.Verdict{})
 		t.world.count("bid: outbid before its simulation")
 		t.dropped(replication.Outbid)
@@ -127,12 +127,12 @@ func (s *simulator) wake() {
 	}
 }
 
-// spareBeaten ends the wait of the bids that one which now leads has beaten.
+// spareBeaten ends the wait of the bids that a stored one has beaten.
 func (p *process) spareBeaten(leader *auction.Bid) {
 	if p.leading == nil {
 		p.leading = map[auction.Key]*auction.Bid{}
 	}
-	if !leader.Pledged {
+	if top := p.leading[leader.Key]; top == nil || leader.Rank.Beats(&top.Rank) {
 		p.leading[leader.Key] = leader
 	}
 	p.world.simulators[p.Region].wake()
