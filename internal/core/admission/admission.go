@@ -72,7 +72,7 @@ type Config struct {
 	Foreign func(auction.Slot) bool
 	Claimed func(auction.Key) bool
 	// MayBePledged reports whether some relay may let a bid stand on collateral, even if this one would not.
-	MayBePledged func(*auction.Bid) bool
+	MayBePledged func(bid *auction.Bid, listed bool) bool
 	// PledgeFailed answers for such a bid that has not passed. The flag says that this relay knows it to be secured.
 	PledgeFailed func(request host.RequestID, bid *auction.Bid, refusal *auction.Refusal, secured bool)
 	// WhyNotTake, if set, says why a bid could not be sold.

@@ -25,7 +25,7 @@ func (a *Admission) pledge(w *waiting, upload replication.Upload) {
 }
 
 // pledgeOf returns the pledge that a verdict is on, if any. A bid that fails here may have been pledged at another
-// relay, which has heard sooner that a hold has ended, or was not asked to wait for the simulator.
+// relay, which has heard sooner of its collateral or that a hold has ended, or was not asked to wait for the simulator.
 func (a *Admission) pledgeOf(w *waiting, upload replication.Upload, refusal *auction.Refusal) *auction.Bid {
 	if w.staged != nil && w.staged.Pledged {
 		return w.staged
@@ -33,7 +33,7 @@ func (a *Admission) pledgeOf(w *waiting, upload replication.Upload, refusal *auc
 	if refusal == nil || refusal.Code != auction.SimulationFailed || upload.Bid == nil {
 		return nil
 	}
-	if pledged := upload.Bid.Sequenced(w.Sequence).AsPledged(true); a.isSecured(pledged, upload) || w.Listed && a.config.MayBePledged(upload.Bid) {
+	if pledged := upload.Bid.Sequenced(w.Sequence).AsPledged(true); a.isSecured(pledged, upload) || a.config.MayBePledged(upload.Bid, w.Listed) {
 		return pledged
 	}
 	return nil

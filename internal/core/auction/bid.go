@@ -116,8 +116,16 @@ func Ceiling(key Key, builder PublicKey, stairs Stairs) *Bid {
 	return cut
 }
 
+// Failure returns a ceiling that ends just the pledges of one signed bid, whatever sequences they were sent with.
+func Failure(key Key, rank Rank) *Bid { return &Bid{Key: key.Bare(), Rank: rank, Pledged: true} }
+
+// IsFailure reports whether Failure made the bid.
+func (b *Bid) IsFailure() bool {
+	return b.IsCut() && b.Pledged && b.Rank.BlockHash != LowestRank.BlockHash
+}
+
 // IsCeiling reports whether the bid is a cut that spares some.
-func (b *Bid) IsCeiling() bool { return b.IsCut() && b.Rank.Value != Value{} }
+func (b *Bid) IsCeiling() bool { return b.IsCut() && b.Rank.Value != Value{} || b.IsFailure() }
 
 // AllStairs returns a ceiling's. One from an earlier checkpoint has only its last.
 func (b *Bid) AllStairs() Stairs {

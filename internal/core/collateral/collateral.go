@@ -48,7 +48,8 @@ type Node interface {
 	Rival(*message.Claim) (signed bool, released *message.Sale)
 	// Claim gives delivery a claim to vote on.
 	Claim(host.Route, *message.Claim)
-	Withdraw(bid *auction.Bid, waiting ...func(won bool))
+	Withdraw(*auction.Bid)
+	WithdrawFailed(bid *auction.Bid, done func(won bool))
 }
 
 // Keeper is one relay's share of that work.
@@ -64,12 +65,13 @@ type Keeper struct {
 	// untaken is the slot from which on this run has taken no pledge.
 	untaken auction.Slot
 	// toppedAt has when each pledged step was first seen at the top of its lane, or last withdrawn.
-	toppedAt map[*auction.Bid]time.Duration
+	toppedAt    map[*auction.Bid]time.Duration
+	precautions map[sender]int
 }
 
 // New returns a keeper that knows of no pledge.
 func New(h *host.Host, w *window.Window, node Node) *Keeper {
-	return &Keeper{Host: h, window: w, node: node, inquiries: map[auction.Pledge]inquiry{}, toppedAt: map[*auction.Bid]time.Duration{}}
+	return &Keeper{Host: h, window: w, node: node, inquiries: map[auction.Pledge]inquiry{}, toppedAt: map[*auction.Bid]time.Duration{}, precautions: map[sender]int{}}
 }
 
 // Takes reports whether this relay may pledge a bid, or hold one that is pledged, and if so notes that it has.
@@ -158,5 +160,6 @@ func (k *Keeper) Tick() {
 // Forget drops what concerns the slots that have left the window.
 func (k *Keeper) Forget() {
 	k.liens = slices.DeleteFunc(k.liens, func(l *lien) bool { return l.Slot < k.window.Oldest() && l.stage != syncing })
+	maps.DeleteFunc(k.precautions, func(s sender, _ int) bool { return s.slot < k.window.Oldest() })
 	maps.DeleteFunc(k.toppedAt, func(bid *auction.Bid, _ time.Duration) bool { return bid.Key.Slot < k.window.Oldest() })
 }

@@ -5,10 +5,13 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 )
 
 // Patience is how long a voter lets a stored pledge stand without word that it has passed.
 const Patience = time.Second
+
+const maxPrecautions = 8
 
 const noVerdict = "the block simulator gave no verdict in time, so the bid no longer stands on collateral"
 
@@ -31,7 +34,7 @@ func (k *Keeper) Failed(request host.RequestID, bid *auction.Bid, refusal *aucti
 		if secured {
 			k.Emit(Forfeit{Bid: bid, Verdict: refusal.Detail, Cause: refusal.Cause})
 		}
-		k.node.Withdraw(bid, func(won bool) {
+		k.node.WithdrawFailed(bid, func(won bool) {
 			if !won {
 				refusal = unconfirmed
 			}
@@ -40,6 +43,23 @@ func (k *Keeper) Failed(request host.RequestID, bid *auction.Bid, refusal *aucti
 	default:
 		k.Refuse(request, auction.Refuse(auction.Unavailable, "%s (%s)", noVerdict, refusal.Detail))
 	}
+}
+
+// Precaution reports whether to withdraw a failed bid that no collateral is known to cover, and if so notes that.
+// Another relay may have heard sooner of some that does. Each takes a round of votes, so a flood gets only a few.
+func (k *Keeper) Precaution(bid *auction.Bid, listed bool) bool {
+	payer := sender{slot: bid.Key.Slot}
+	if listed {
+		payer.builder = bid.Rank.Builder
+	}
+	k.precautions[payer]++
+	return k.Level >= level.Facts && k.precautions[payer] <= maxPrecautions
+}
+
+// sender is a listed builder in one slot, or with no key all the others.
+type sender struct {
+	slot    auction.Slot
+	builder auction.PublicKey
 }
 
 // withdrawOverdue stands in for an entry relay that has died. A follower waits longer, as it is needed only for a step that no voter has.

@@ -41,12 +41,16 @@ type Cut struct {
 	Pledged   bool
 	VisibleAt time.Duration
 	Stairs    auction.Stairs
+	// Failed, if set, is the one bid whose pledges it ends instead.
+	Failed *auction.Rank `level:"9"`
 }
 
 // CutOf describes a cut or ceiling.
 func CutOf(cut *auction.Bid, visibleAt time.Duration) Cut {
 	described := Cut{Builder: cut.Rank.Builder, Sequence: cut.Sequence, Pledged: cut.Pledged, VisibleAt: visibleAt}
-	if cut.IsCeiling() {
+	if cut.IsFailure() {
+		described.Failed = &cut.Rank
+	} else if cut.IsCeiling() {
 		described.Stairs = cut.AllStairs()
 	}
 	return described
@@ -54,6 +58,9 @@ func CutOf(cut *auction.Bid, visibleAt time.Duration) Cut {
 
 // On returns the step that a cut makes on a slot and parent.
 func (c Cut) On(key auction.Key) *auction.Bid {
+	if c.Failed != nil {
+		return auction.Failure(key, *c.Failed)
+	}
 	if len(c.Stairs) > 0 {
 		return auction.Ceiling(key, c.Builder, c.Stairs)
 	}

@@ -41,8 +41,10 @@ func (v forCollateral) Sold(slot auction.Slot, proposer auction.PublicKey) (clai
 func (v forCollateral) Imported(m *message.Claim) bool          { return v.n.delivery.Imported(m) }
 func (v forCollateral) Claim(from host.Route, m *message.Claim) { v.n.delivery.Receive(from, m) }
 
-func (v forCollateral) Withdraw(bid *auction.Bid, waiting ...func(won bool)) {
-	v.n.lanes.Withdraw(bid, waiting...)
+func (v forCollateral) Withdraw(bid *auction.Bid) { v.n.lanes.Withdraw(bid) }
+
+func (v forCollateral) WithdrawFailed(bid *auction.Bid, done func(won bool)) {
+	v.n.lanes.WithdrawFailed(bid, done)
 }
 
 func (n *Node) covers(rank *auction.Rank) bool {
@@ -50,9 +52,12 @@ func (n *Node) covers(rank *auction.Rank) bool {
 }
 
 // mayBePledged goes by all the collateral that a builder has had, since relays hear of holds at different times. Stake is never pledged.
-func (n *Node) mayBePledged(bid *auction.Bid) bool {
+func (n *Node) mayBePledged(bid *auction.Bid, listed bool) bool {
+	if n.config.TakesStake != nil && n.config.TakesStake(bid) {
+		return false
+	}
 	lodged := forCollateral{n}.Lodged(&bid.Rank)
-	return (lodged == trust.Within || lodged == trust.Unknown) && (n.config.TakesStake == nil || !n.config.TakesStake(bid))
+	return lodged == trust.Within || lodged == trust.Unknown && listed || n.collateral.Precaution(bid, listed)
 }
 
 func (n *Node) staged(e Staged) {

@@ -182,7 +182,7 @@ func (r *Replicator) acknowledgeIfSaved(id auction.Hash) {
 		if x.Bid.StepID() != id {
 			continue
 		}
-		if r.remiss &^= x.facts.durable; !x.saved && !x.facts.unseconded && r.durable(x) && r.Roster.IsQuorum(x.votes.Unexpired(r.Now)) {
+		if r.remiss &^= x.facts.durable; !x.saved && r.durable(x) && !x.facts.unseconded && r.Roster.IsQuorum(x.votes.Unexpired(r.Now)) {
 			x.saved, x.nextAt, r.savedIn = true, r.After(spreadAfter), x.Bid.Key
 			r.Counts.Saved++
 			if refusal := r.node.WhyNotAcknowledge(x.Bid.Key); refusal != nil {

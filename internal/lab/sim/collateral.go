@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/collateral"
 	"github.com/tollgate-relay/tollgate/internal/core/headers"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/trust"
@@ -51,7 +52,7 @@ type storedLien struct {
 type pledge struct {
 	// offeredAt is the latest time that it was, and failedAt the first that its builder heard that it was invalid.
 	offeredAt, failedAt time.Duration
-	// sequence is the one with which it failed.
+	// sequence is the one with which it failed. Below level 9 no other is withdrawn.
 	sequence uint64
 }
 
@@ -225,7 +226,7 @@ func (w *world) checkWithdrawn(p *process, q headers.Query, served *bid) {
 	case q.Firm || q.Passed:
 		w.violate(Withdrawn, "%v gave %v as a bid that has passed", p, served)
 	case q.Moment != nil && !w.keepsTimeSince(min(failedAt, since)):
-	case failedAt <= date-staleLimit && served.sequence == served.pledge.sequence:
+	case failedAt <= date-staleLimit && (served.sequence == served.pledge.sequence || w.rosterOf(served.Key.Slot).Level >= level.Facts):
 		w.violate(Withdrawn, "%v served %v, %v after its builder heard that it had failed", p, served, date-failedAt)
 	case served.pledge.offeredAt <= since && w.steadySince(since):
 		w.violate(Withdrawn, "%v served %v, which has had no verdict for %v", p, served, date-served.pledge.offeredAt)

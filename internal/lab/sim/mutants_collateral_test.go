@@ -26,8 +26,11 @@ var collateralMutants = []mutant{
 	{"a voter asks what a rival block sold", Blameless, "collateral/inquiry.go", " || slices.ContainsFunc(e.Staged, e.Lost)", ""},
 	{"a rival with the same payload ends no lien", Secured, "collateral/settle.go", " && sale.BlockHash != l.Rank.BlockHash", ""},
 	{"a sold block with no verdict is run again", Blameless, "collateral/collateral.go", "k.inquire()", ""},
-	{"a failure is reported once a quorum has withdrawn it", Withdrawn, "collateral/withdraw.go", "k.node.Withdraw(bid, func(won bool) {", "k.Refuse(request, refusal)\n_ = (func(won bool) {"},
-	{"a failure withdraws another relay's pledge", Withdrawn, "admission/pledged.go", " || w.Listed && a.config.MayBePledged(upload.Bid)", ""},
+	{"a failure is reported once a quorum has withdrawn it", Withdrawn, "collateral/withdraw.go", "k.node.WithdrawFailed(bid, func(won bool) {", "k.Refuse(request, refusal)\n_ = (func(won bool) {"},
+	{"a failure withdraws another relay's pledge", Withdrawn, "admission/pledged.go", " || a.config.MayBePledged(upload.Bid, w.Listed)", ""},
+	{"a failure ends a pledge of any sequence", Withdrawn, "lanes/failures.go", "k.Level < level.Facts", "k.Level <= level.Newest"},
+	{"a failure outlasts its builder's later bids", Withdrawn, "register/ceilings.go", "if c.Bid.IsFailure() {", "if false {"},
+	{"a failure is withdrawn though no collateral is known", Withdrawn, "node/collateral.go", " || n.collateral.Precaution(bid, listed)", ""},
 	{"a pledge with no verdict is withdrawn", Withdrawn, "collateral/collateral.go", "k.withdrawOverdue()", ""},
 	{"a pledge's cut spares the bid that has passed", Stands, "lanes/cuts.go", "cut.Sequence, cut.Pledged = bid.Sequence, true", ""},
 }

@@ -102,10 +102,10 @@ type process struct {
 	backlog []func()
 	hops    nextHops
 
-	carrier   *carrier
-	proofs    map[auction.Hash]*proof
-	blobsSent int
-	leading   map[auction.Key]*auction.Bid
+	carrier             *carrier
+	proofs              map[auction.Hash]*proof
+	blobsSent           int
+	leading, outbidding map[auction.Key]*auction.Bid
 
 	requests    map[host.RequestID]*request
 	lastRequest host.RequestID
@@ -297,6 +297,7 @@ func (p *process) perform(effect host.Effect) {
 		p.answer(e)
 	case headers.Leading:
 		p.world.noteLeading(p, e.Bid.Key, e.Bid)
+		p.noteLeader(e.Bid)
 	case admission.Outbidding:
 		p.spareBeaten(e.Bid)
 	case headers.Vacant:

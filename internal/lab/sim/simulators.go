@@ -55,7 +55,7 @@ func (t *ticket) poll() {
 }
 
 func (t *ticket) report() {
-	top := t.leading[t.Key]
+	top := t.outbidding[t.Key]
 	switch {
 	case t.Stage == turns.Ended:
 	case t.Stage == turns.Running:
@@ -128,12 +128,21 @@ func (s *simulator) wake() {
 }
 
 // spareBeaten ends the wait of the bids that a stored one has beaten.
-func (p *process) spareBeaten(leader *auction.Bid) {
+func (p *process) spareBeaten(stored *auction.Bid) {
+	if p.outbidding == nil {
+		p.outbidding = map[auction.Key]*auction.Bid{}
+	}
+	if top := p.outbidding[stored.Key]; top == nil || stored.Rank.Beats(&top.Rank) {
+		p.outbidding[stored.Key] = stored
+	}
+	p.world.simulators[p.Region].wake()
+}
+
+func (p *process) noteLeader(leader *auction.Bid) {
 	if p.leading == nil {
 		p.leading = map[auction.Key]*auction.Bid{}
 	}
-	if top := p.leading[leader.Key]; top == nil || leader.Rank.Beats(&top.Rank) {
+	if !leader.Pledged {
 		p.leading[leader.Key] = leader
 	}
-	p.world.simulators[p.Region].wake()
 }

@@ -92,6 +92,9 @@ func (w *world) playDissent(d dissent) {
 		})
 	}
 	w.runFor(4 * time.Second)
+	if d.rivalsReplace { // a busy simulator leaves a bid that its builder has followed
+		sound = sound[len(sound)-2:]
+	}
 	turnedAway := func(b *bid) bool {
 		return b.refusal != nil && (b.refusal.Code == auction.Unavailable || b.refusal.Code == auction.Overloaded)
 	}
