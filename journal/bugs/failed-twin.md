@@ -1,4 +1,4 @@
-# A failed bid was served after its builder was told (fixed but for one case)
+# A failed bid was served after its builder was told (fixed)
 
 **Found by** a tester (a model), on [running relays](../last-check-bid-path.md) at 78d699c4. It broke P9's 400 ms. No loss went beyond the collateral.
 
@@ -21,7 +21,7 @@ Every relay then served the bid, for dates up to 1.2 s after that answer.
 
 **The price.** Such a failure is answered a round trip later, in about 130 ms where it took 15. Like any withdrawal of a pledge, it ends the builder's other firm pledges on that parent until they pass, or its earlier replaceable bids.
 
-**What is left.** A relay that has yet to hear of a builder's first or raised collateral still answers at once. That still breaks P9, as [a later tester](../last-check.md) showed on running relays at c0213ff8.
+**What was left,** [until level 9](dates-3-failed-twin-with-another-sequence.md). A relay that had yet to hear of a builder's first or raised collateral still answered at once. That broke P9, as [a later tester](../last-check.md) showed on running relays at c0213ff8.
 
 | When the twins left | Trials that broke P9 |
 |---|---|

@@ -21,6 +21,16 @@ var stories = map[string]string{
 	"a read-back allows for the others on its link":    "TestManyReadersOfLargeBidsAllSucceed",
 	"voters seek their leader's opinions":              "TestStakeIsSoldThoughEveryRelayHasForgottenItsOpinions",
 
+	"stake whose opinion is overdue holds no bid back":     "TestStakeThatGetsNoSecondOpinionKeepsNoBidOut",
+	"a futile bid takes no kept place":                     "TestStakeThatGetsNoSecondOpinionKeepsNoBidOut",
+	"a doubted builder gets every other grant":             "TestStakeThatGetsNoSecondOpinionKeepsNoBidOut",
+	"beaten stake needs its second opinion too":            "TestABeatenBlockIsNotAcknowledgedOnOneSimulatorsWord",
+	"outbid waits for a quorum to hear of the better bid":  "TestNoBidIsOutbidByOneThatOnlyACutOffRelayKnows",
+	"a stored bid spares lower ones their runs":            "TestABidThatWaitsForItsSimulatorIsOutbidBeneathAReplaceableLeader",
+	"a failure ends a pledge of any sequence":              "TestAFailedBidIsWithdrawnWhateverSequenceItsTwinHas",
+	"a failure outlasts its builder's later bids":          "TestAFailedBidIsNotPledgedWhenItIsSentAgain",
+	"a failure is withdrawn though no collateral is known": "TestAFailedBidIsWithdrawnByARelayThatHasNotHeardOfItsCollateral",
+
 	"holders are the quickest voters":       "TestAVoterThatOftenStallsHoldsNoBid",
 	"a region whose disks fail is replaced": "TestALargeBidGoesElsewhereAtOnceWhenTwoRegionsDisksFail",
 	"quick syncs end a disk's strain":       "TestBidsGoToASpareAgainSoonAfterEveryDiskHasStalled",
