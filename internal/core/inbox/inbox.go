@@ -35,7 +35,8 @@ type Inbox struct {
 type entry struct {
 	node.Received
 	traits
-	arrived time.Duration
+	// placed is when its place in line was taken, which may have been by a message that it repeats.
+	arrived, placed time.Duration
 }
 
 type line []*entry
@@ -56,11 +57,12 @@ func (b *Inbox) Len() (count int) {
 
 // Add takes a message that reached the machine at a time.
 func (b *Inbox) Add(m node.Received, arrived time.Duration) {
-	e := &entry{m, traitsOf(m), arrived}
-	if earlier := b.waiting[e.question]; earlier != nil && arrived-earlier.arrived >= patience {
+	e := &entry{m, traitsOf(m), arrived, arrived}
+	earlier := b.waiting[e.question]
+	if earlier != nil && arrived-earlier.placed >= patience {
 		// It keeps its place in line, or a peer that asked often enough would never be answered.
 		if b.Shed++; e.asked >= earlier.asked {
-			*earlier = *e
+			earlier.Received, earlier.traits, earlier.arrived = m, e.traits, arrived
 		}
 		return
 	}
@@ -68,7 +70,7 @@ func (b *Inbox) Add(m node.Received, arrived time.Duration) {
 		b.take(e.rank)
 		b.Shed++
 	}
-	if b.lines[e.rank] = append(b.lines[e.rank], e); e.question != (question{}) {
+	if b.lines[e.rank] = append(b.lines[e.rank], e); earlier == nil && e.question != (question{}) {
 		if b.waiting == nil {
 			b.waiting = map[question]*entry{}
 		}

@@ -59,6 +59,14 @@ func TestTheLatestOfSomeRepeatsTakesTheFirstsPlace(t *testing.T) {
 	require.EqualValues(t, 2, b.Shed)
 }
 
+func TestRepeatsThatComeQuicklyAreDroppedToo(t *testing.T) {
+	var b Inbox
+	for at := time.Duration(0); at < time.Second; at += 5 * ms {
+		add(&b, 1, at, pullAt(at))
+	}
+	require.Equal(t, int(patience/(5*ms)), b.Len())
+}
+
 func TestOnlyARepeatOfAMessageThatHasWaitedIsDropped(t *testing.T) {
 	var b Inbox
 	first := []message.Message{&message.Claim{}, &message.Cuts{}, &message.State{}, pullAt(0), pullAt(1)}

@@ -29,6 +29,8 @@ const (
 	overdueBeat = 50 * time.Millisecond
 	// lateBeat is the longest for which a round gathers cuts while earlier rounds are late.
 	lateBeat = 200 * time.Millisecond
+	// maxRetried is how many of the oldest rounds may ask again. Loss makes few late at a time, and more tries mend nothing else.
+	maxRetried = 3
 	// retrySlack is how much longer than the links explain a round may take, and roundLimit when it is given up.
 	retrySlack, roundLimit = 60 * time.Millisecond, 2 * time.Second
 )
@@ -55,8 +57,11 @@ func (k *Keeper) Tick() {
 	if slices.ContainsFunc(k.attended, func(l *lane) bool { return len(l.owed)+len(l.refusals) > 0 }) {
 		k.WakeAt(k.nextReview)
 	}
-	gap := k.gap()
-	k.rounds = slices.DeleteFunc(k.rounds, func(r *round) bool { return k.supervise(r, gap) })
+	gap, older := k.gap(), 0
+	k.rounds = slices.DeleteFunc(k.rounds, func(r *round) bool {
+		older++
+		return k.supervise(r, gap, older <= maxRetried)
+	})
 }
 
 func (k *Keeper) review() {
@@ -220,13 +225,16 @@ func (k *Keeper) cut(step *auction.Bid) *round {
 	return k.rounds[at]
 }
 
-func (k *Keeper) supervise(r *round, gap time.Duration) (finished bool) {
+func (k *Keeper) supervise(r *round, gap time.Duration, mayRetry bool) (finished bool) {
 	switch {
 	case !k.Due(r.nextAt):
 		return false
 	case k.Now-r.started > roundLimit:
 		k.end(r, false)
 		return true
+	case r.votes != nil && !mayRetry:
+		k.WakeAt(k.Now + reviewBeat)
+		return false
 	case r.votes == nil && k.Now > k.lastAsked && !k.Due(k.lastAsked+gap):
 		return false // it goes on gathering
 	case r.votes == nil:
