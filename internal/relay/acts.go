@@ -21,7 +21,7 @@ func (r *Relay) sign(ctx context.Context, command, detail string) error {
 }
 
 func (r *Relay) changeBuilder(ctx context.Context, c status.BuilderCommand) (status.BuilderRow, error) {
-	return c.Run(ctx, r.builders, r.setup.Self.Name, r.sign)
+	return c.Run(ctx, r.builders, r.setup.Self.Name, r.signAsMember)
 }
 
 func (r *Relay) resumeStake(ctx context.Context, _ struct{}) (onchain.Stake, error) {
@@ -33,7 +33,7 @@ func (r *Relay) resumeStake(ctx context.Context, _ struct{}) (onchain.Stake, err
 	if s.Stray > 0 {
 		detail += fmt.Sprintf("; accepts the stray block of slot %d", s.Stray)
 	}
-	if err := r.sign(ctx, "resume-stake", detail); err != nil {
+	if err := r.signAsMember(ctx, "resume-stake", detail); err != nil {
 		return onchain.Stake{}, err
 	}
 	return r.treasury.Resume(ctx)

@@ -13,12 +13,16 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/records/builders"
 )
 
-func (r *Relay) openBuilders(founds bool) (err error) {
+func (r *Relay) openBuilders(isDraft bool) (err error) {
+	founds := func() (saw bool) {
+		r.driver.inspect(func(l *membership.Epochs, _ node.Time) { saw = isDraft && l.SawFounding() })
+		return saw
+	}
 	r.builders, err = builders.Open(builders.Config{
 		Dir: filepath.Join(r.setup.Relay.DataDir, "builders"), Self: r.setup.Self.ID, Roster: r.home().Members(), Peers: r.calls,
 		Group: &r.tables, Founds: founds, Simulated: r.simulator != nil, Writable: r.store.Writable, Logger: r.log,
 	})
-	r.notices.board.Obsolete = r.builders.IsObsolete
+	r.notices.board.Obsolete, r.notices.board.Heeds = r.builders.IsObsolete, r.builders.Heeds
 	return err
 }
 
@@ -32,11 +36,11 @@ func (r *Relay) settleLiens(oldest auction.Slot) {
 	}
 }
 
-// AllowsBuilder implements ingest.Backend. A relay that cannot tell yet refuses the bids, and not the stream.
+// AllowsBuilder implements ingest.Backend. A stream keeps the terms that it is seated with, so only a list that is up to date may call a builder a stranger.
 func (r *Relay) AllowsBuilder(builder auction.PublicKey) bool {
 	r.builders.Await() // the stream is seated by what the list says now
 	_, refusal := r.builders.Admit(builder, auction.Value{})
-	return refusal == nil || refusal.Code == auction.Unavailable || r.IsLeaving(builder)
+	return r.ListsBuilder(builder) || refusal == nil && r.whyUninformed() == nil || r.IsLeaving(builder)
 }
 
 // ListsBuilder implements ingest.Backend.

@@ -14,6 +14,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/peer/rpc"
 	"github.com/tollgate-relay/tollgate/internal/records/quorum"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
 
 const (
@@ -28,6 +29,8 @@ type noticeBoard struct {
 	board *notices.Board
 	// informedAt is the monotonic time as of which the tables obey every notice that a quorum had stored.
 	informedAt atomic.Int64
+	// lapsedAt is the last time that they were a roster's lease behind.
+	lapsedAt atomic.Int64
 
 	mu     sync.Mutex
 	posted []notices.Notice
@@ -79,7 +82,10 @@ func (g gossiped) Cover(ctx context.Context, written []notices.Notice) error {
 	return nil
 }
 
-func (r *Relay) toldNotices(_ context.Context, _ roster.RelayID, told []notices.Notice) (struct{}, error) {
+func (r *Relay) toldNotices(_ context.Context, from roster.RelayID, told []notices.Notice) (struct{}, error) {
+	if !r.builders.Heeds(from) {
+		return struct{}{}, auction.Refuse(auction.Unavailable, "this relay cannot tell that the sender is a member")
+	}
 	for _, n := range told {
 		r.heed(n)
 	}
@@ -108,6 +114,9 @@ func (r *Relay) whyUninformed() error {
 
 // expose shows clients the state after an event. The tables have obeyed its notices by then.
 func (r *Relay) expose(snapshot *headers.Snapshot) {
+	if (gossiped{r}).Age() >= replicated.RosterLease {
+		r.notices.lapsedAt.Store(int64(sinceBoot()))
+	}
 	r.notices.informedAt.Store(int64(r.notices.board.CompleteAt()))
 	r.headers.snapshot.Store(snapshot)
 }

@@ -90,7 +90,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.transport.HandleRestart(r.payloads.PeerRestarted)
 	r.handleMessages()
 
-	r.calls = rpc.New(r.transport)
+	r.calls, r.tables.RoleOf, r.tables.InTouch = rpc.New(r.transport), r.roleOf, r.isInTouch
 	askPast.Handle(r.calls, r.tellPast)
 	r.openLeases()
 	err = patiently(func() (err error) {
@@ -106,7 +106,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	closers = append(closers, r.registry.Close)
 	err = patiently(func() (err error) {
 		r.preferences, err = preferences.Open(r.beacon.SlotNow, replicated.Config{
-			Dir: filepath.Join(settings.DataDir, "preferences"), Self: self, Roster: members, Peers: r.calls, Group: &r.tables, Writable: r.store.Writable, Logger: r.log,
+			Dir: filepath.Join(settings.DataDir, "preferences"), Self: self, Roster: members, Peers: r.calls, Group: &r.tables, Decides: true, Writable: r.store.Writable, Logger: r.log,
 		})
 		return err
 	})

@@ -51,6 +51,9 @@ func (g *Gossip) pullOf(peer roster.RelayID, depth register.Depth) *message.Pull
 
 // mergeNotices reports whether this relay now has all of the sender's.
 func (g *Gossip) mergeNotices(from host.Route, page notices.Page) (complete bool) {
+	if g.host.Notices.Refuses(from.Peer, page) {
+		return false
+	}
 	news, advanced := g.host.Notices.Merge(from.Peer, page)
 	for _, n := range news {
 		g.host.Emit(notices.Heard(n))

@@ -30,3 +30,9 @@ func (l *Epochs) looksNew(t *epoch) bool { return !l.founded && t.isFirst() && !
 func (l *Epochs) IsDraft() bool {
 	return !l.founded && l.installed.Replaces == 0 && l.latest() != nil && l.latest().Replaces == 0
 }
+
+// SawFounding reports whether this run began before the network's first roster took over. An empty disk alone does not show that.
+func (l *Epochs) SawFounding() bool {
+	first := l.list[0]
+	return first.Replaces == 0 && first.Seating.Turn == 0 && first.node != nil && first.node.Predates()
+}

@@ -36,6 +36,10 @@ type Notice struct {
 	Record []byte
 }
 
+func (n Notice) hash() auction.Hash {
+	return sha256.Sum256(binary.BigEndian.AppendUint64(slices.Clip(n.Record), uint64(n.Slot)))
+}
+
 // Heard is an effect: a notice must be obeyed before any later effect is carried out.
 type Heard Notice
 
@@ -68,6 +72,8 @@ type Page struct {
 type Board struct {
 	// Obsolete, if set, reports whether another notice that this relay has posted stands for a lasting one.
 	Obsolete func(record []byte) bool
+	// Heeds, if set, reports whether lasting notices may be taken from a peer just now.
+	Heeds func(roster.RelayID) bool
 
 	// posted is in order of arrival, and digest is the sum of its hashes.
 	posted []posting
@@ -96,7 +102,7 @@ func NewBoard(id uint32) *Board {
 
 // Post adds a notice that this relay already obeys. A voter must do that before it confirms the record's write.
 func (b *Board) Post(n Notice) (news bool) {
-	p := posting{Notice: n, hash: sha256.Sum256(binary.BigEndian.AppendUint64(slices.Clip(n.Record), uint64(n.Slot))), number: b.end.Next}
+	p := posting{Notice: n, hash: n.hash(), number: b.end.Next}
 	if b.has[p.hash] || b.isOver(n) || b.isObsolete(n) {
 		return false
 	}
@@ -149,6 +155,12 @@ func (b *Board) PageFor(known Known) Page {
 		page.Notices, room = append(page.Notices, p.Notice), room-len(p.Record)
 	}
 	return page
+}
+
+// Refuses reports whether a page has a decision that is news, and that may not be taken from its sender.
+func (b *Board) Refuses(peer roster.RelayID, page Page) bool {
+	isNews := func(n Notice) bool { return n.Slot == 0 && !b.has[n.hash()] && !b.isObsolete(n) }
+	return b.Heeds != nil && slices.ContainsFunc(page.Notices, isNews) && !b.Heeds(peer)
 }
 
 // Merge takes in the page that answers a pull. It returns the notices that were news, and whether it is further on in the peer's board.

@@ -163,6 +163,18 @@ func (d *Directory) Excludes(slot auction.Slot) bool {
 	return found && !t.listsSelf
 }
 
+// ListsSince reports whether a relay is in an agreed roster that serves a slot, or any later one.
+func (d *Directory) ListsSince(id roster.RelayID, slot auction.Slot) bool {
+	for _, t := range slices.Backward(d.terms) {
+		if _, listed := t.Members().Member(id); listed {
+			return true
+		} else if t.from <= slot {
+			break
+		}
+	}
+	return false
+}
+
 // RelaysIn returns those who may have taken bids for a slot: Home's relays, and those of the roster that serves it.
 func (d *Directory) RelaysIn(slot auction.Slot) []config.Member {
 	relays := slices.Clip(d.Home.Relays)

@@ -48,8 +48,8 @@ type Config struct {
 	Peers  rpc.Peers
 	// Group must have its Gossip if the list is to run.
 	Group *replicated.Group
-	// Founds is set if this relay starts on a first roster, and has no record of its having run.
-	Founds bool
+	// Founds reports whether this run saw the network founded.
+	Founds func() bool
 	// Simulated is set if this relay has a block simulator.
 	Simulated bool
 	Writable  func() bool
@@ -91,7 +91,7 @@ func Open(c Config) (l *List, err error) {
 	l.commands = rate.NewLimiter(notices.CommandsPerSecond, 1)
 	l.table, err = replicated.Open(replicated.Config{
 		Name: "builders", Dir: filepath.Join(c.Dir, "decisions"), Self: c.Self, Roster: c.Roster, Peers: c.Peers, Group: c.Group,
-		Key: keyOf, Load: l.Heed, Offered: l.Heed, Merge: later, Needless: l.isSettled, Writable: c.Writable, Logger: c.Logger,
+		Decides: true, Key: keyOf, Load: l.Heed, Offered: l.Heed, Merge: later, Needless: l.isSettled, Writable: c.Writable, Logger: c.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -113,6 +113,9 @@ func (l *List) Heed(record []byte) {
 		l.report(news)
 	}
 }
+
+// Heeds reports whether a decision that a peer gossips may be obeyed now.
+func (l *List) Heeds(peer roster.RelayID) bool { return l.table.Heeds(peer) }
 
 // CountsAmong reports whether this copy may answer for a voter of a roster.
 func (l *List) CountsAmong(members *roster.Roster) bool { return l.table.CountsAmong(members) }

@@ -61,8 +61,9 @@ func (n *network) start(t *testing.T, id int, file trust.File) {
 	r := n.relays[id]
 	r.gossip = new(readGossip)
 	group := &replicated.Group{Gossip: r.gossip, Doubted: r.restored}
+	founds := !r.founded
 	list, err := Open(Config{
-		Dir: r.dir, Self: roster.RelayID(id), Roster: n.Roster, Peers: n.Ports[id], Group: group, Founds: !r.founded,
+		Dir: r.dir, Self: roster.RelayID(id), Roster: n.Roster, Peers: n.Ports[id], Group: group, Founds: func() bool { return founds },
 		Writable: func() bool { return !r.diskBroken.Load() }, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)

@@ -26,8 +26,8 @@ func (l *List) SetFile(file trust.File) {
 }
 
 // seed returns what the roster file adds to a quorum's book as the relay starts. A book may be empty because its founders crashed too soon.
-func (l *List) seed(book *trust.Book) []trust.Entry {
-	if !l.config.Founds && len(book.Entries()) > 0 {
+func (l *List) seed(book *trust.Book, founds bool) []trust.Entry {
+	if !founds && len(book.Entries()) > 0 {
 		return nil
 	}
 	return book.Seed(l.file)
@@ -42,13 +42,14 @@ func (l *List) fileDigest(context.Context, roster.RelayID, struct{}) (uint64, er
 // sow seeds the list, if a quorum's files say the same. Otherwise one member's edit would list or block a builder at every relay.
 func (l *List) sow(ctx context.Context) {
 	for ok := true; ok; ok = wait.For(ctx, retryDelay) {
+		founds := l.config.Founds()
 		l.mu.RLock()
-		seeds := l.seed(&l.book)
+		seeds := l.seed(&l.book, founds)
 		l.mu.RUnlock()
 		if len(seeds) == 0 {
 			return
 		} else if differs, err := l.compareFiles(ctx); err == nil {
-			l.decide(l.seed)
+			l.decide(func(book *trust.Book) []trust.Entry { return l.seed(book, founds) })
 			return
 		} else if differs {
 			return

@@ -53,7 +53,7 @@ func (t *Table) serve(ctx context.Context, method string, request message) (repl
 	case methodCoordinate, methodCanvass, methodVote, methodGather, methodLookup:
 		err = t.Under(request.Serial, handle)
 	case methodHold:
-		// Records are welcome from anyone, and stay when this relay catches up with a later roster.
+		// Records are welcome under any roster, and stay when this relay catches up with a later roster.
 		sure := ask(t, (*standing.Copy).MayConfirm)
 		if handle() == nil && !ask(t, func(c *standing.Copy) bool { return c.Confirms(request.Serial) }) {
 			err = errOtherRoster

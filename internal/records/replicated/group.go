@@ -20,6 +20,10 @@ type View = standing.View
 type Group struct {
 	// Gossip is set before any table is opened.
 	Gossip Gossip
+	// RoleOf, if set, is so before any table is opened. Without it every peer is taken for a member.
+	RoleOf func(roster.RelayID) Role
+	// InTouch goes with it. It reports whether gossip has been up to date for the last RosterLease, and so would have told of a change.
+	InTouch func() bool
 	// Doubted is set if the data folder may be an old copy.
 	Doubted bool
 
@@ -28,6 +32,7 @@ type Group struct {
 	relay   standing.Relay
 	tables  []*Table
 	absence absence
+	proof   rosterProof
 	// changingUntil is when the last change of roster should be over.
 	changingUntil time.Duration
 }

@@ -111,7 +111,8 @@ func (t *Table) Refill(ctx context.Context) {
 		for _, voter := range voters {
 			pulls.Go(func() {
 				for pause := refillRetry; ; pause = min(2*pause, time.Second) {
-					if peer, err := t.pull(pulling, voter); err == nil && peer.Whole || !wait.For(pulling, pause) {
+					// By the longest pause the members have had their chance, and a leaver may have the only copy.
+					if peer, err := t.pull(pulling, voter, pause == time.Second); err == nil && peer.Whole || !wait.For(pulling, pause) {
 						return
 					}
 				}

@@ -352,7 +352,7 @@ func TestAVoterThatHasYetToRecoverIsPartOfNoQuorum(t *testing.T) {
 			doubt(doubted, true)
 			c.SetDown(true, 0, 1, 2)
 			require.Error(t, put(t, c.relays[5], record(1, 1)))
-			theirs, err := c.relays[5].pull(t.Context(), 4)
+			theirs, err := c.relays[5].pull(t.Context(), 4, false)
 			require.NoError(t, err)
 			require.False(t, theirs.Whole)
 

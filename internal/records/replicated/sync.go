@@ -91,7 +91,7 @@ func (t *Table) isNearby(voter roster.RelayID) bool {
 
 // Pull fetches the buckets in which a peer's records differ from this relay's.
 func (t *Table) Pull(ctx context.Context, peer roster.RelayID) error {
-	_, err := t.pull(ctx, peer)
+	_, err := t.pull(ctx, peer, false)
 	return err
 }
 
@@ -107,7 +107,7 @@ func (t *Table) CatchUp(ctx context.Context) error {
 		if voter == t.config.Self {
 			return theirs, t.Under(view.Serial, t.Counts)
 		}
-		if theirs, err = t.pull(ctx, voter); err == nil && (!theirs.Whole || theirs.Newest != view.Serial) {
+		if theirs, err = t.pull(ctx, voter, false); err == nil && (!theirs.Whole || theirs.Newest != view.Serial) {
 			err = errPartial
 		}
 		return theirs, err
@@ -115,7 +115,7 @@ func (t *Table) CatchUp(ctx context.Context) error {
 	return err
 }
 
-func (t *Table) pull(ctx context.Context, peer roster.RelayID) (condition, error) {
+func (t *Table) pull(ctx context.Context, peer roster.RelayID, lastResort bool) (condition, error) {
 	round, view, question := t.Round(), t.View(), ask(t, (*standing.Copy).Ask)
 	reply, err := t.call(ctx, view, peer, methodDigests, [][]byte{t.summaries.total().digest(), codec.Marshal(&question)})
 	if err != nil {
@@ -127,6 +127,9 @@ func (t *Table) pull(ctx context.Context, peer roster.RelayID) (condition, error
 	}
 	votes := view.Roster.Votes(t.config.Self)
 	if digests := reply[1]; len(digests) > 0 && !t.keepsNone(view) {
+		if err := t.takesFrom(ctx, peer, lastResort); err != nil {
+			return theirs, err
+		}
 		// Nobody pulls from a follower, so it hands on what a voter lacks.
 		lacked, err := t.fetch(ctx, peer, theirs.Life, digests, !votes && theirs.Whole && !view.Proposed && !t.config.Bulky)
 		if err != nil {

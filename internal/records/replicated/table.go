@@ -3,7 +3,7 @@
 // Each key's record only ever merges with another, so copies converge in any order. A write is
 // synced on a quorum and pushed to everyone, and each relay keeps comparing digests with a voter
 // to fetch whatever it has missed. A copy may still be of any age, so whatever must not rest on
-// an old record reads a quorum first, by Lookup or Confirm. Peers are trusted: records are checked before Put.
+// an old record reads a quorum first, by Lookup or Confirm. Members are trusted: records are checked before Put.
 package replicated
 
 import (
@@ -46,6 +46,8 @@ type Config struct {
 
 	// The rest is optional.
 
+	// Decides is set if the table has members' decisions, which no signature or chain bears out.
+	Decides bool
 	// Format replaces format 1 for a table that has records which earlier versions cannot read. It must read theirs.
 	Format int
 	// Index adds keys of the owner's own to the batch that changes a record. Before is nil for a new key.
@@ -146,7 +148,12 @@ func Open(config Config) (t *Table, err error) {
 		methodLookup: t.lookUp, methodGather: t.gather, methodQuorum: t.lookUpForFollower,
 	}
 	for method := range t.handlers {
-		t.procedure(method).Handle(config.Peers, func(ctx context.Context, _ roster.RelayID, request message) (message, error) {
+		t.procedure(method).Handle(config.Peers, func(ctx context.Context, from roster.RelayID, request message) (message, error) {
+			if _, writes := tiers[method]; writes && len(request.Items) > 0 {
+				if err := t.takesFrom(ctx, from, false); err != nil {
+					return message{}, err
+				}
+			}
 			return t.serve(ctx, method, request)
 		})
 		config.Peers.SetUrgency(rpc.Method(t.procedure(method)), transport.Normal) // bids go first

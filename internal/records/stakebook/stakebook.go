@@ -30,6 +30,7 @@ type Table struct {
 func Open(config replicated.Config, network string, adopted func(text string)) (t *Table, err error) {
 	t = &Table{policyKey: policyKey(network), adopted: adopted, unsent: map[string]bool{}}
 	config.Name, config.Key, config.Merge, config.Remember = "stake", t.heed, merge, 8
+	config.Decides = true
 	config.Load = func(record []byte) { t.heed(record) }
 	if t.Table, err = replicated.Open(config); err != nil {
 		return nil, err
