@@ -45,4 +45,6 @@ func (r *Relay) stakeHistory(ctx context.Context) (stake.History, error) {
 	return history, err
 }
 
-func (r *Relay) booksDesk() books.Desk { return books.Desk{Network: r.network, Ledger: r.ledger} }
+func (r *Relay) booksDesk() books.Desk {
+	return books.Desk{Network: r.network, Ledger: r.ledger, Chain: r.beacon}
+}

@@ -48,6 +48,11 @@ func (r *Relay) giveOpinion(job opinions.Simulate) {
 	if r.simulator == nil {
 		return
 	}
+	if err := r.treasury.WhyNotCovered(bid.Key, eth.InGwei(bid.Rank.Value)); err != nil {
+		verdict = opinions.Failed
+		r.log.Warn("another region would bid more stake than this relay's beacon nodes show: compare the regions' nodes", "slot", bid.Key.Slot, "reason", err)
+		return
+	}
 	_, pieces, err := r.payloads.Payload(bid.Ref())
 	for by := time.Now().Add(copyPatience); err != nil && time.Now().Before(by) && wait.For(context.Background(), copyPoll); {
 		if held, _ := r.payloads.Cached(bid.Ref()); held != nil {

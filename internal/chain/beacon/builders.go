@@ -194,6 +194,7 @@ func (n *node) bidBlock(ctx context.Context, network *eth.Network, root auction.
 					Deposits []struct {
 						Key    string `json:"pubkey"`
 						Amount number
+						eth.DepositProof
 					} `json:"builder_deposits"`
 				} `json:"parent_execution_requests"`
 			}
@@ -212,7 +213,7 @@ func (n *node) bidBlock(ctx context.Context, network *eth.Network, root auction.
 	whole := FinalBlock{BidBlock: b}
 	for _, d := range m.Body.Requests.Deposits {
 		key, _ := eth.ParseValidatorKey(d.Key) // anyone may deposit, and one that cannot be read is not the network's
-		whole.Deposits = append(whole.Deposits, BuilderDeposit{key, stake.Gwei(d.Amount)})
+		whole.Deposits = append(whole.Deposits, BuilderDeposit{key, stake.Gwei(d.Amount), d.DepositProof})
 	}
 	return whole, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/stake"
 )
@@ -19,10 +20,11 @@ type FinalBlock struct {
 	Deposits []BuilderDeposit
 }
 
-// BuilderDeposit adds to a builder's stake.
+// BuilderDeposit adds to a builder's stake, unless the chain ignores it.
 type BuilderDeposit struct {
 	Key    auction.PublicKey
 	Amount stake.Gwei
+	eth.DepositProof
 }
 
 // Finalized returns the root of the newest block that no reorg can replace.

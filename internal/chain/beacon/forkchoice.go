@@ -39,10 +39,11 @@ type committeeVotes struct {
 	Available uint64 `json:"payload_data_availability_yes_count,string"`
 }
 
-// unrealized has the epoch that a block's branch finalizes once the block's epoch ends. Clients spell it in two ways.
+// unrealized has the epoch that a block's branch finalizes once the block's epoch ends. Clients write it in three ways.
 type unrealized struct {
-	Finalized *number `json:"unrealized_finalized_epoch"`
-	Finalised *number `json:"unrealised_finalized_epoch"`
+	Finalized  *number                 `json:"unrealized_finalized_epoch"`
+	Finalised  *number                 `json:"unrealised_finalized_epoch"`
+	Checkpoint struct{ Epoch *number } `json:"unrealized_finalized_checkpoint"`
 }
 
 // FinalizedNext returns an epoch that is final in every state of a later epoch that descends from a block.
@@ -72,7 +73,7 @@ func (t forkChoice) finalizedNext(root auction.Hash) (uint64, error) {
 	for name, node := range t {
 		var extra unrealized
 		if name.root == root && (node.Extra == nil || json.Unmarshal(node.Extra, &extra) == nil) {
-			epoch = max(epoch, *cmp.Or(node.Finalized, node.Finalised, extra.Finalized, extra.Finalised, new(number)))
+			epoch = max(epoch, *cmp.Or(node.Finalized, node.Finalised, extra.Finalized, extra.Finalised, node.Checkpoint.Epoch, extra.Checkpoint.Epoch, new(number)))
 		}
 	}
 	if epoch == 0 {

@@ -59,7 +59,7 @@ func TestTheContractsTakeATopUpAndAnExit(t *testing.T) {
 		return queued
 	}
 	builder := coop.Key.Public()
-	require.Equal(t, slices.Concat(ethtest.CoopOwner[:], builder[:]), queue(eth.BuilderExit(1, ethtest.CoopOwner, builder), params.BuilderExitCode))
+	require.Equal(t, slices.Concat(ethtest.CoopOwner[:], builder[:]), queue(eth.BuilderExit(1, ethtest.CoopOwner, builder, eth.ExitFee), params.BuilderExitCode))
 
 	topUp := eth.BuilderTopUp(1, builder, ethtest.CoopOwner, 3e9)
 	request, err := ethtest.ReadDeposit(ethtest.Network(eth.Gloas, genesis, 1), topUp, func(key auction.PublicKey) bool { return key == builder })
@@ -117,4 +117,18 @@ func TestOtherLayoutsAreToldWhichIsWanted(t *testing.T) {
 	requireRefusal(t, err, auction.Malformed, "SignedBidSubmissionV6")
 	_, err = eth.MessageFromJSON(bytes.Replace(f.submit().JSON(), []byte(`"slot":`), []byte(`"parent_block_root":"0x00","slot":`), 1))
 	requireRefusal(t, err, auction.Malformed, "SignedBidSubmissionV6")
+}
+
+// The contract's first word is its excess of requests, from which it works out its fee.
+func TestAnExitIsTakenThoughTheQueueIsCrowded(t *testing.T) {
+	for fee, taken := range map[eth.Gwei]bool{1: false, eth.ExitFee: true} {
+		tx, sender := eth.BuilderExit(1, ethtest.CoopOwner, coop.Key.Public(), fee), common.Address(ethtest.CoopOwner)
+		world, err := state.New(types.EmptyRootHash, state.NewDatabaseForTesting())
+		require.NoError(t, err)
+		world.SetCode(tx.To, params.BuilderExitCode, tracing.CodeChangeGenesis)
+		world.SetState(tx.To, common.Hash{}, uint256.NewInt(400).Bytes32())
+		world.SetBalance(sender, uint256.MustFromBig(tx.Value.ToInt()), tracing.BalanceIncreaseGenesisBalance)
+		_, _, err = runtime.Call(tx.To, tx.Data, &runtime.Config{State: world, Origin: sender, Value: tx.Value.ToInt()})
+		require.Equal(t, taken, err == nil, err)
+	}
 }

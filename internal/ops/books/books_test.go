@@ -45,9 +45,12 @@ type world struct {
 	pages    map[auction.Slot][]byte
 	rows     []ledger.Row
 	// moved has what each slot's payload did to the wallet, beside paying for its sale.
-	moved  map[auction.Slot]int64
-	blind  bool
-	keeper *Keeper
+	moved map[auction.Slot]int64
+	blind bool
+	// cutOff keeps the voter from a quorum, and elsewhere has the pages that only the others have.
+	cutOff    bool
+	elsewhere map[auction.Slot][]byte
+	keeper    *Keeper
 }
 
 func newWorld() *world {
@@ -137,6 +140,13 @@ func (*world) KeyAt(_ auction.Slot, key auction.PublicKey) auction.PublicKey { r
 func (w *world) Pages() ([]auction.Slot, error)                              { return slices.Sorted(maps.Keys(w.pages)), nil }
 func (w *world) Page(first auction.Slot) ([]byte, error)                     { return w.pages[first], nil }
 
+func (w *world) ConfirmPage(_ context.Context, first auction.Slot) (bool, error) {
+	if w.cutOff {
+		return false, errors.New("no quorum")
+	}
+	return w.elsewhere[first] != nil, nil
+}
+
 func (w *world) PutPage(_ context.Context, first auction.Slot, page []byte) error {
 	w.pages[first] = page
 	return nil
@@ -183,7 +193,7 @@ type document struct {
 
 func (w *world) statement(t *testing.T, r Request) (d document, _ error) {
 	var out strings.Builder
-	r.Admin, r.Format = serve(t, Desk{w.network, w}), tabular.JSON
+	r.Admin, r.Format = serve(t, Desk{w.network, w, w}), tabular.JSON
 	err := Print(t.Context(), r, &out, io.Discard)
 	if out.Len() > 0 {
 		require.NoError(t, json.Unmarshal([]byte(out.String()), &d))

@@ -1,6 +1,7 @@
 package books
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -17,9 +18,11 @@ import (
 // slotsPerRequest keeps each answer well within a second.
 const slotsPerRequest = 8192
 
+const reachPatience = 2 * time.Second
+
 // Extent is the part of a range that the books can speak for. GET /books gives it.
 type Extent struct {
-	// First and End are the range's slots, cut to those from the books' beginning to their newest page.
+	// First and End are the range's slots, cut to those from the books' beginning to where they should end.
 	First auction.Slot `json:"first"`
 	End   auction.Slot `json:"end"`
 	// Begins is the first slot that the books should have.
@@ -51,6 +54,29 @@ type Sale struct {
 type Desk struct {
 	Network *eth.Network
 	Ledger  Ledger
+	// Chain, if set, says how far the books should reach.
+	Chain Chain
+}
+
+// reach returns where the books end for a statement up to end. That is past this voter's pages if it lacks final ones.
+func (d Desk) reach(ctx context.Context, ends, end, epoch auction.Slot) auction.Slot {
+	if d.Chain == nil || end <= ends {
+		return ends
+	}
+	ctx, cancel := context.WithTimeout(ctx, reachPatience)
+	defer cancel()
+	behind, cutOff := d.Ledger.ConfirmPage(ctx, ends)
+	_, final, unknown := d.Chain.Finalized(ctx)
+	switch final = final / epoch * epoch; {
+	case cutOff != nil || unknown != nil: // a chain that is well has finalized all but two epochs
+		now := d.Network.SlotAt(time.Now()) / epoch * epoch
+		return max(ends, final, now-min(now, 2*epoch))
+	case behind:
+		return max(ends+epoch, final)
+	case final > ends+epoch || end <= final:
+		return final
+	}
+	return ends // the newest page takes a slot or two to write
 }
 
 // ServeExtent takes from and to as ParseRange does.
@@ -71,7 +97,7 @@ func (d Desk) ServeExtent(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	ends := held[len(held)-1] + e.Epoch
+	ends := d.reach(r.Context(), held[len(held)-1]+e.Epoch, end, e.Epoch)
 	if e.First, e.End = max(first, e.Begins), min(end, ends); e.First >= e.End {
 		day := func(slot auction.Slot) string { return d.Network.SlotStart(slot).UTC().Format(time.DateOnly) }
 		http.Error(w, fmt.Sprintf("the books have only slots %d to %d, from %s to %s", e.Begins, ends-1, day(e.Begins), day(ends-1)), http.StatusBadRequest)

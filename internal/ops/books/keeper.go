@@ -21,6 +21,7 @@ import (
 type Ledger interface {
 	Pages() ([]auction.Slot, error)
 	Page(first auction.Slot) ([]byte, error)
+	ConfirmPage(ctx context.Context, first auction.Slot) (bool, error)
 	PutPage(ctx context.Context, first auction.Slot, page []byte) error
 	FirstSale() (auction.Slot, bool, error)
 	SoldIn(first, end auction.Slot) ([]ledger.Row, error)
@@ -114,6 +115,8 @@ type writer struct {
 	epoch, top auction.Slot
 	finalRoot  auction.Hash
 	history    stake.History
+	// founded has the first slot of the epoch in which each builder that the chain has was deposited.
+	founded map[auction.PublicKey]auction.Slot
 	// withoutWallet is set once every voter has had a turn at reading it, and none could.
 	withoutWallet bool
 }
@@ -137,20 +140,23 @@ func (w *writer) write(ctx context.Context, first auction.Slot, held []auction.S
 		}
 		keys = append(keys, below.keys()...)
 	}
-	next := w.depositIn(final, keys)
+	var next stake.Gwei
 	if end < w.top {
 		above, err := w.read(end)
 		if err != nil {
 			return err
 		}
 		page.Below, keys = above.Below, append(keys, above.keys()...)
-		if next = 0; len(above.Blocks) > 0 {
+		if len(above.Blocks) > 0 {
 			next = above.Blocks[0].Deposit
 		}
 	}
 	ours, err := w.lookUp(ctx, page, final, keys)
 	if err != nil {
 		return err
+	}
+	if end >= w.top {
+		next = sumOf(w.depositsIn(final, keys, map[auction.PublicKey]bool{}))
 	}
 	payloads, err := w.addBlocks(ctx, page, end, ours, keys, next)
 	if err != nil {
@@ -189,6 +195,7 @@ func (p *Page) keys() (keys []auction.PublicKey) {
 // lookUp notes the builders' balances, and returns the first slot of each index. The chain gives an index out again.
 func (w *writer) lookUp(ctx context.Context, page *Page, final beacon.FinalBlock, keys []auction.PublicKey) (map[uint64]auction.Slot, error) {
 	since := map[uint64]auction.Slot{}
+	w.founded = map[auction.PublicKey]auction.Slot{}
 	for i, key := range keys {
 		if !w.Network.InGloas(final.Slot) || slices.Contains(keys[:i], key) {
 			continue
@@ -201,24 +208,41 @@ func (w *writer) lookUp(ctx context.Context, page *Page, final beacon.FinalBlock
 		} else if err != nil {
 			return nil, err
 		}
-		if since[b.Index] = auction.Slot(b.Epoch) * w.epoch; b.Balance > 0 {
+		w.founded[key] = auction.Slot(b.Epoch) * w.epoch
+		if since[b.Index] = w.founded[key]; b.Balance > 0 {
 			page.Builders = append(page.Builders, Builder{key, b.Balance})
 		}
 	}
 	return since, nil
 }
 
-func (w *writer) depositIn(b beacon.FinalBlock, keys []auction.PublicKey) (sum stake.Gwei) {
+// depositsIn returns what a block adds to the builders, by the spec's process_builder_deposit_request.
+// isRegistered has those that the epoch's earlier blocks have added to.
+func (w *writer) depositsIn(b beacon.FinalBlock, keys []auction.PublicKey, isRegistered map[auction.PublicKey]bool) (amounts []stake.Gwei) {
 	for _, d := range b.Deposits {
-		if slices.ContainsFunc(keys, func(key auction.PublicKey) bool { return w.Chain.KeyAt(b.Slot, key) == d.Key }) {
-			sum += d.Amount
+		i := slices.IndexFunc(keys, func(key auction.PublicKey) bool { return w.Chain.KeyAt(b.Slot, key) == d.Key })
+		if i < 0 || !d.TopsUp() {
+			continue
 		}
+		founded, listed := w.founded[keys[i]]
+		if listed && founded+w.epoch <= b.Slot || isRegistered[d.Key] || d.Registers(w.Network, d.Key, d.Amount) {
+			amounts, isRegistered[d.Key] = append(amounts, d.Amount), true
+		}
+	}
+	return amounts
+}
+
+func sumOf(amounts []stake.Gwei) (sum stake.Gwei) {
+	for _, amount := range amounts {
+		sum += amount
 	}
 	return sum
 }
 
 // addBlocks takes the deposit of the block above the first that it reads.
 func (w *writer) addBlocks(ctx context.Context, page *Page, end auction.Slot, ours map[uint64]auction.Slot, keys []auction.PublicKey, next stake.Gwei) (kept []payload, _ error) {
+	var read []beacon.FinalBlock
+	var entries []Block
 	for page.Below.Root != (auction.Hash{}) {
 		b, err := w.Chain.FinalBlock(ctx, page.Below.Root)
 		if err != nil {
@@ -231,16 +255,24 @@ func (w *writer) addBlocks(ctx context.Context, page *Page, end auction.Slot, ou
 		if since, known := ours[b.Builder]; inGloas && known && b.Slot >= since {
 			entry.Ours, entry.Bid = true, b.Value
 		}
-		if inGloas && !entry.Missed && b.Slot < end && b.Slot > 0 { // genesis is built on nothing
-			kept = append(kept, payload{b.Slot, b.Payload, b.BuiltOn, next})
-		}
-		entry.Deposit = w.depositIn(b, keys)
-		next = entry.Deposit
-		if page.Below = (Link{Root: b.Parent, BuiltOn: b.BuiltOn}); b.Slot < end {
-			page.Blocks = append(page.Blocks, entry)
+		read, entries, page.Below = append(read, b), append(entries, entry), Link{Root: b.Parent, BuiltOn: b.BuiltOn}
+	}
+	slices.Reverse(read)
+	slices.Reverse(entries)
+	isRegistered := map[auction.PublicKey]bool{}
+	for i, b := range read {
+		amounts := w.depositsIn(b, keys, isRegistered)
+		if entries[i].Deposit = sumOf(amounts); len(amounts) > 1 {
+			entries[i].Several = amounts
 		}
 	}
-	slices.Reverse(page.Blocks)
+	for i, b := range slices.Backward(read) {
+		if w.Network.InGloas(b.Slot) && !entries[i].Missed && b.Slot < end && b.Slot > 0 { // genesis is built on nothing
+			kept = append(kept, payload{b.Slot, b.Payload, b.BuiltOn, next})
+		}
+		next = entries[i].Deposit
+	}
+	page.Blocks = slices.DeleteFunc(entries, func(b Block) bool { return b.Slot >= end })
 	return kept, nil
 }
 

@@ -44,6 +44,8 @@ type Line struct {
 	Difference string
 
 	wallet *Movement
+	// outflow is what the wallet lacks, and no refill has explained.
+	outflow uint256.Int
 }
 
 func inWei(amount stake.Gwei) (wei uint256.Int) {

@@ -5,6 +5,8 @@
 package books
 
 import (
+	"slices"
+
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -47,6 +49,15 @@ type Block struct {
 	Wallet *Movement `cbor:"7,keyasint,omitempty"`
 	// Unchecked is set if no voter could read the wallet, so the payload may have changed it.
 	Unchecked bool `cbor:"8,keyasint,omitzero"`
+	// Several are the amounts in Deposit, if it has more than one.
+	Several []stake.Gwei `cbor:"9,keyasint,omitempty"`
+}
+
+func (b *Block) deposits() []stake.Gwei {
+	if len(b.Several) > 0 || b.Deposit == 0 {
+		return slices.Clone(b.Several)
+	}
+	return []stake.Gwei{b.Deposit}
 }
 
 // Movement is what a payload did to the wallet.
@@ -54,7 +65,7 @@ type Movement struct {
 	// Before and After are its balances, as big-endian wei.
 	Before []byte `cbor:"1,keyasint"`
 	After  []byte `cbor:"2,keyasint"`
-	// Refill is the next block's Deposit, which this payload sent.
+	// Refill is the next block's Deposit, which stands in until that block's page is written.
 	Refill stake.Gwei `cbor:"3,keyasint,omitzero"`
 }
 

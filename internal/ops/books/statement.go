@@ -48,15 +48,24 @@ func Read(ctx context.Context, admin, from, to string, visit func(*Line)) (*Summ
 	s.balances.epoch = s.Epoch
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var sent refills
+	enter := func(sheets []*worked) {
+		for _, sheet := range sheets {
+			if sheet.first < s.End {
+				s.enter(sheet, visit)
+			}
+		}
+	}
 	for answer := range s.fetch(ctx, admin) {
 		part := <-answer
 		if part.err != nil {
 			return nil, part.err
 		}
 		for i := range part.sheets {
-			s.enter(&part.sheets[i], visit)
+			enter(sent.add(&part.sheets[i], s.Epoch))
 		}
 	}
+	enter(sent.flush())
 	s.differ(s.Wallet.UncheckedFrom, s.Wallet.difference())
 	return s, ctx.Err()
 }
@@ -73,11 +82,11 @@ type fetched struct {
 	err    error
 }
 
-// fetch begins early, for the bids that the first balance has yet to lose.
+// fetch begins early, for the bids that the first balance has yet to lose, and ends late, for the last refills' deposits.
 func (s *Summary) fetch(ctx context.Context, admin string) <-chan chan fetched {
 	answers := make(chan chan fetched, fetchAhead-1)
 	first := max(s.First/s.Epoch*s.Epoch, s.Begins+(owedEpochs+1)*s.Epoch) - (owedEpochs+1)*s.Epoch
-	step, end := slotsPerRequest/s.Epoch*s.Epoch, s.End
+	step, needed, end := slotsPerRequest/s.Epoch*s.Epoch, s.End, s.End+queueSlots
 	go func() {
 		defer close(answers)
 		for at := first; at < end; at += step {
@@ -88,7 +97,7 @@ func (s *Summary) fetch(ctx context.Context, admin string) <-chan chan fetched {
 				return
 			}
 			go func() {
-				sheets, err := fetchSome(ctx, admin, at, min(at+step, end))
+				sheets, err := fetchSome(ctx, admin, at, min(at+step, end), needed)
 				answer <- fetched{sheets, err}
 			}()
 		}
@@ -96,7 +105,8 @@ func (s *Summary) fetch(ctx context.Context, admin string) <-chan chan fetched {
 	return answers
 }
 
-func fetchSome(ctx context.Context, admin string, first, end auction.Slot) (sheets []worked, _ error) {
+// fetchSome treats a page from needed on as missing if it cannot be worked out.
+func fetchSome(ctx context.Context, admin string, first, end, needed auction.Slot) (sheets []worked, _ error) {
 	var encoded []byte
 	var folios []Folio
 	if err := status.Fetch(ctx, admin, fmt.Sprintf("/books/pages?first=%d&end=%d", first, end), &encoded); err != nil {
@@ -111,7 +121,9 @@ func fetchSome(ctx context.Context, admin string, first, end auction.Slot) (shee
 			if err == nil {
 				sheet.lines, err = f.lines(&page)
 			}
-			if sheet.page = &page; err != nil {
+			if err == nil {
+				sheet.page = &page
+			} else if f.First < needed {
 				return nil, err
 			}
 		}
@@ -152,7 +164,7 @@ func (s *Summary) enter(sheet *worked, visit func(*Line)) {
 	s.balances.note(sheet.page)
 }
 
-const unread = "the books lack the pages from here on, since no voter has yet read those blocks from its beacon node"
+const unread = "the books lack the pages from here on, since this voter is behind the others, or none has yet read those blocks from its beacon node"
 
 func (s *Summary) miss(first, end auction.Slot) {
 	if first < end {

@@ -12,7 +12,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/stake"
-	"github.com/tollgate-relay/tollgate/internal/ops/refill"
 )
 
 // Execution is a relay's simulators, which are execution nodes.
@@ -66,34 +65,25 @@ func (w *writer) addWallet(ctx context.Context, page *Page, payloads []payload, 
 	return nil
 }
 
-// differsFrom says how a payload's effect on the wallet is not its takings, less any refill and that refill's gas.
-func (m *Movement) differsFrom(takings *uint256.Int) string {
-	var want, got, gap uint256.Int
-	want.Add(want.SetBytes(m.Before), takings)
-	if got.SetBytes(m.After); got.Gt(&want) {
-		return fmt.Sprintf("the wallet has %s ETH more than the block's takings explain", inEther(gap.Sub(&got, &want)))
-	}
-	gap.Sub(&want, &got)
-	if sent := inWei(m.Refill); m.Refill > 0 && !gap.Lt(&sent) { // or else somebody else made the deposit
-		if gap.Sub(&gap, &sent); !gap.Gt(new(inWei(refill.MaxFee))) {
-			return ""
-		}
-	}
-	if gap.IsZero() {
-		return ""
-	}
-	return fmt.Sprintf("the wallet has %s ETH less than the block's takings and refills explain", inEther(&gap))
-}
-
-// checkWallet sets a line's takings against its block.
+// checkWallet sets a line's takings against its block. What the wallet lacks may yet prove to be a refill.
 func (l *Line) checkWallet(b Block) {
 	if l.wallet = b.Wallet; b.Wallet == nil {
 		return
-	} else if difference := b.Wallet.differsFrom(&l.Takings); l.Difference == "" {
-		l.Difference = difference
-	} else if difference != "" {
-		l.Difference += ", and " + difference
 	}
+	var want, got uint256.Int
+	want.Add(want.SetBytes(b.Wallet.Before), &l.Takings)
+	if got.SetBytes(b.Wallet.After); got.Gt(&want) {
+		l.alsoDiffers(fmt.Sprintf("the wallet has %s ETH more than the block's takings explain", inEther(got.Sub(&got, &want))))
+	} else {
+		l.outflow.Sub(&want, &got)
+	}
+}
+
+func (l *Line) alsoDiffers(how string) {
+	if l.Difference != "" {
+		l.Difference += ", and "
+	}
+	l.Difference += how
 }
 
 // WalletCheck is what a statement's lines say of the wallet.

@@ -165,3 +165,11 @@ func TestNoMistypedAddressOwnsADeposit(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondRegionObjectsToStakeThatItsOwnNodesDoNotShow(t *testing.T) {
+	relays := startRelays(t, nil, missedOnce, nil)
+	a := relays[1].on(1)
+	require.NoError(t, relays[1].admit(a, 70))
+	require.NoError(t, relays[1].WhyNotCovered(a.Opening().Key, 70))
+	require.ErrorContains(t, relays[1].WhyNotCovered(a.Opening().Key, 80), "from 1 to 70 gwei")
+}

@@ -44,7 +44,7 @@ func (id *Identity) CheckMove(ctx context.Context, chain *beacon.Client, next *c
 
 // Exit returns the request that exits a builder, unless the chain would drop it without a word.
 // It also returns the builder as the chain has it now. From Izar on, pq must be the builder's post-quantum key.
-func Exit(ctx context.Context, chain *beacon.Client, builder auction.PublicKey, pq *config.PQKey) (tx *eth.Transaction, now beacon.Builder, err error) {
+func Exit(ctx context.Context, chain *beacon.Client, builder auction.PublicKey, pq *config.PQKey, fee eth.Gwei) (tx *eth.Transaction, now beacon.Builder, err error) {
 	network, name := chain.Network(), builder
 	if slot := network.SlotAt(time.Now()); !network.InGloas(slot) {
 		return nil, now, errors.New("the chain has no builders until Gloas")
@@ -73,5 +73,5 @@ func Exit(ctx context.Context, chain *beacon.Client, builder auction.PublicKey, 
 			"try again in a slot or two. If the debts go on, something still bids as this builder", config.InEther(owed))
 	}
 	chainID, err := chain.ChainID(ctx)
-	return new(eth.BuilderExit(chainID, eth.Address(now.WithdrawalAddress), name)), now, err
+	return new(eth.BuilderExit(chainID, eth.Address(now.WithdrawalAddress), name, fee)), now, err
 }

@@ -149,6 +149,15 @@ func (t *Treasury) WhyNotSign(key auction.Key, header *eth.SignedBuilderBid) err
 	return nil
 }
 
+// WhyNotCovered is a second region's opinion of the balance, so that one beacon node that overstates it costs no proposer its block.
+// It objects to nothing until this relay has the auction's account.
+func (t *Treasury) WhyNotCovered(key auction.Key, value eth.Gwei) error {
+	for _, au := range t.find(func(au *audit) bool { return au.key == key && au.account != nil && au.isOf(t.id.policy(key.Slot)) }) {
+		return asError(stake.Within(value, au.account.Free()))
+	}
+	return nil
+}
+
 // check says why the stake may not back a bid. With no account, it leaves out what only the branch can tell.
 func (t *Treasury) check(trace *eth.SignedTrace, account *stake.Account) *auction.Refusal {
 	wallet, maxBid := t.id.stake(trace.Slot)

@@ -200,7 +200,7 @@ func signed(key *ecdsa.PrivateKey, tx *types.DynamicFeeTx) *types.Transaction {
 }
 
 func transfer() eth.Transaction {
-	call := eth.BuilderExit(1337, eth.Address{}, auction.PublicKey{})
+	call := eth.BuilderExit(1337, eth.Address{}, auction.PublicKey{}, 1)
 	call.To = common.Address{0xaa, 1}
 	return call
 }

@@ -92,7 +92,7 @@ func (s *Sender) outcome(ctx context.Context, n Need, d Deposit) (_ eth.Gwei, kn
 			break
 		}
 		for _, listed := range b.Deposits {
-			if listed.Key == n.key && slices.ContainsFunc(tries, func(try Try) bool { return try.Gwei == listed.Amount }) {
+			if listed.Key == n.key && listed.TopsUp() && slices.ContainsFunc(tries, func(try Try) bool { return try.Gwei == listed.Amount }) {
 				return most, true, nil
 			}
 		}

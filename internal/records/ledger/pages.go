@@ -30,6 +30,12 @@ func (l *Ledger) Page(first auction.Slot) ([]byte, error) {
 	return nil, err
 }
 
+// ConfirmPage reports whether a quorum has a page.
+func (l *Ledger) ConfirmPage(ctx context.Context, first auction.Slot) (bool, error) {
+	records, err := l.book.Lookup(ctx, [][]byte{(&sheet{slot: first, part: pagePart}).key()})
+	return len(records) > 0, err
+}
+
 // Pages lists the first slots of those that this relay has, in order. It refuses while its copy may lack some.
 func (l *Ledger) Pages() (firsts []auction.Slot, err error) {
 	if !l.book.View().Roster.Votes(l.config.Self) {
