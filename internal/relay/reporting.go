@@ -49,7 +49,7 @@ func (r *Relay) openReporting(foundWholeFrom auction.Slot) (err error) {
 		Dir: filepath.Join(r.setup.Relay.DataDir, "ledger"), Self: r.setup.Self.ID, Name: r.setup.Self.Name, Roster: r.home().Members(),
 		Peers: r.calls, Group: &r.tables, Store: r.store, Closed: r.lastClosedSlot, SettledBelow: r.settledBelow, FoundWholeFrom: foundWholeFrom,
 		Repaired: func() bool { return r.repairer.Progress().Whole }, AwaitLull: r.awaitLull, Logger: r.log,
-		TraceSlots: r.timetable.SlotsBeyond(r.setup.Relay.TraceRetention.Duration), KeepFrom: r.timetable.KeepFrom,
+		TraceSlots: func() auction.Slot { return r.timetable.SlotsBeyond(r.setup.Relay.TraceRetention.Duration) }, KeepFrom: r.timetable.KeepFrom,
 		Refilling: func() bool { return r.store.WholeFrom() == repair.Refilling || r.store.Unchecked() },
 	})
 	if err != nil {

@@ -17,10 +17,14 @@ type Approved struct {
 	For time.Duration
 }
 
-// Approval is an operator's word for the installed file. It ends with the slot Until, or when another file is installed.
+// Approval is an operator's word for the installed file. It ends with its last slot, or when another file is installed.
 type Approval struct {
 	Roster roster.Fingerprint
-	Until  auction.Slot
+	// Until is the last slot by the forks that were known when it was given.
+	Until auction.Slot
+	// It lasts For from the end of the slot From. Earlier releases wrote neither.
+	From auction.Slot  `json:",omitzero"`
+	For  time.Duration `json:",omitzero"`
 }
 
 // of returns what is left of an approval once a file is installed.
@@ -35,8 +39,15 @@ func (l *Epochs) approve(e Approved) {
 	if head := l.Head(); head != nil && head.Version >= l.installed.Version {
 		return
 	}
-	slots := 1 + auction.Slot(max(e.For-1, 0)/l.config.Node.Cadence().LengthOf(l.present())) //nolint:gosec // not negative
-	l.setApproval(Approval{e.Roster, max(l.present(), l.installed.NotBefore) + slots})
+	a := Approval{Roster: e.Roster, From: max(l.present(), l.installed.NotBefore), For: e.For}
+	a.Until = l.lastSlotOf(a)
+	l.setApproval(a)
+}
+
+// lastSlotOf counts afresh, since a fork that shortens slots may have been scheduled meanwhile.
+func (l *Epochs) lastSlotOf(a Approval) auction.Slot {
+	cadence := l.config.Node.Cadence()
+	return max(a.Until, a.From+1, cadence.SlotAt(cadence.Start(a.From+1)+max(a.For-1, 0)))
 }
 
 func (l *Epochs) setApproval(a Approval) {
@@ -46,7 +57,7 @@ func (l *Epochs) setApproval(a Approval) {
 }
 
 func (l *Epochs) approves(file *File) bool {
-	return l.approval.Roster == file.Fingerprint && l.present() <= l.approval.Until
+	return l.approval.Roster == file.Fingerprint && l.present() <= l.lastSlotOf(l.approval)
 }
 
 // present goes by the clock too, since a relay that has just started has heard of no auction.

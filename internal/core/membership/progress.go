@@ -55,7 +55,7 @@ func (l *Epochs) Progress(now node.Time, awaited ...roster.RelayID) Progress {
 			progress.Waiting = l.installed.Version
 		}
 		if l.installed.Version > t.Version && l.approves(l.installed) {
-			progress.Approves, progress.ApprovesUntil = l.installed.Version, l.approval.Until
+			progress.Approves, progress.ApprovesUntil = l.installed.Version, l.lastSlotOf(l.approval)
 		}
 		if progress.Moves = t.Seating.Turn - t.Seating.Rises; progress.Moves > 0 {
 			progress.Voters, progress.Seats = t.names(t.Members.AllVoters()), describeSeats(t.File)

@@ -130,7 +130,7 @@ func (v *voter) start(intact bool) {
 		Dir: v.folder.ledger, Self: v.id, Roster: w.links.Roster, Peers: w.links.Ports[v.id], Group: tables, Store: bids, Closed: w.closed,
 		SettledBelow: w.closed, FoundWholeFrom: found,
 		Repaired: func() bool { return repairs.Progress().Whole }, Refilling: func() bool { return bids.WholeFrom() == repair.Refilling },
-		TraceSlots: w.traceSlots, KeepFrom: times.KeepFrom, AwaitLull: func(context.Context) {}, Logger: quiet,
+		TraceSlots: func() auction.Slot { return w.traceSlots }, KeepFrom: times.KeepFrom, AwaitLull: func(context.Context) {}, Logger: quiet,
 	})
 	require.NoError(w, err)
 

@@ -27,7 +27,7 @@ var rostersMutants = []mutant{
 	},
 	{
 		"an approval lapses", OneRoster, "membership/approval.go",
-		" && l.present() <= l.approval.Until", "",
+		" && l.present() <= l.lastSlotOf(l.approval)", "",
 	},
 	{
 		"another file ends an approval", OneRoster, "membership/change.go",

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,7 @@ type Config struct {
 // before the slot is deleted, since repair may have added bids, or the archive may have been changed or emptied.
 type Filler struct {
 	config Config
+	reader *Reader
 	// own is checked for this relay's retention, and shown for other relays', which may come long before.
 	own, shown check
 	problem    atomic.Pointer[string]
@@ -70,7 +72,7 @@ type check struct {
 
 // NewFiller returns one that is yet to be run.
 func NewFiller(config Config) *Filler {
-	f := &Filler{config: config, calls: make(chan struct{}, maxHung)}
+	f := &Filler{config: config, reader: NewReader(config.Shelf, config.Network), calls: make(chan struct{}, maxHung)}
 	f.own.Cursor, f.shown.Cursor = config.Store.NewCursor(), config.Store.NewCursor()
 	f.leastLag.Store(math.MaxInt64)
 	return f
@@ -214,9 +216,24 @@ func (f *Filler) shelve(ctx context.Context, slot auction.Slot) error {
 	} else if err := disk.Scrub(slot, func(int) bool { return true }); err != nil {
 		return err
 	}
-	return eachMissing(func(name string, size int64, content func() io.Reader) error {
+	err = eachMissing(func(name string, size int64, content func() io.Reader) error {
 		return upload(ctx, f.calls, f.config.Shelf, f.config.Pace, folderOf(f.config.Network, slot)+name, size, content)
 	})
+	// A bid that this disk cannot give holds its slot back, until the archive is seen to have it from elsewhere.
+	if left, ok := errors.AsType[*store.UnreadableError](err); ok && f.hasAll(ctx, left.Refs) {
+		return nil
+	}
+	return err
+}
+
+func (f *Filler) hasAll(ctx context.Context, refs []auction.Ref) bool {
+	for _, ref := range refs {
+		bids, _ := f.reader.Find(ref.Slot, ref.BlockHash) // one volume that has it is enough
+		if ctx.Err() != nil || !slices.ContainsFunc(bids, func(bid *auction.Bid) bool { return bid.Ref() == ref }) {
+			return false
+		}
+	}
+	return true
 }
 
 func upload(ctx context.Context, places chan struct{}, shelf Shelf, speed pace.Pace, name string, size int64, content func() io.Reader) error {

@@ -311,3 +311,32 @@ func TestARefillSaysWhichSlotsItLeftOut(t *testing.T) {
 		require.EqualValues(t, 2, c.relays[0].disk.Bookmark(store.Missed))
 	})
 }
+
+func TestCopiesCountAgainOnceReadsThatFailedEverywhereWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := sealedCluster(t)
+		var faults []*atomic.Bool
+		for _, r := range c.relays {
+			files, failing := failingReads(r.files, ".pack")
+			failing.Store(false)
+			c.restart(r, files)
+			faults = append(faults, failing)
+		}
+		time.Sleep(10 * time.Second)
+		for i, r := range c.relays {
+			faults[i].Store(true)
+			_, err := r.disk.Inventory(0, 1<<40, 1000)
+			require.NoError(t, err)
+		}
+		time.Sleep(4 * time.Second)
+		require.Positive(t, c.relays[0].Pending())
+		for _, failing := range faults {
+			failing.Store(false)
+		}
+		time.Sleep(30 * time.Second)
+		for _, r := range c.relays {
+			require.Zero(t, r.Pending())
+		}
+		c.requireTwoCopies()
+	})
+}

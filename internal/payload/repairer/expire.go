@@ -82,5 +82,6 @@ func (r *Repairer) answerPoll(before auction.Slot) (below auction.Slot, doubtful
 	if below = min(before, r.config.Store.VouchesFrom()+1); r.config.Archive != nil {
 		below = r.config.Archive.Show(before)
 	}
-	return below, r.config.MayBePutBack != nil && r.config.MayBePutBack()
+	// The archive's own scrub may just have dropped a bid, of which the machine has yet to hear.
+	return below, r.config.Store.HasNewDamage() || r.config.MayBePutBack != nil && r.config.MayBePutBack()
 }

@@ -181,6 +181,7 @@ func (r *Repairer) Run(ctx context.Context) {
 	workers.Go(func() { r.giver.run(ctx) })
 	workers.Go(func() { r.fetcher.run(ctx) })
 	workers.Go(func() { r.scrubLoop(ctx) })
+	workers.Go(func() { r.rereadLoop(ctx) })
 	r.tickLoop(ctx)
 	workers.Wait()
 }

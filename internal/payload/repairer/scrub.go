@@ -19,6 +19,8 @@ const (
 	scrubRest = time.Hour
 	// scrubRetry is the pause after a pass that could not check everything.
 	scrubRetry = 10 * time.Second
+	// The pause between two tries at unreadable packs doubles within these.
+	minReread, maxReread = time.Second, 30 * time.Second
 	// recentSlots are scrubbed at each start, before the pass that the last run left unfinished.
 	recentSlots = 256
 )
@@ -38,17 +40,37 @@ func (r *Repairer) scrubLoop(ctx context.Context) {
 	}
 }
 
-// scrub reads every stored byte, newest slot first. A pass over a large disk takes
-// days, so it keeps its place: otherwise restarts could keep it from the oldest slots for ever.
-func (r *Repairer) scrub(ctx context.Context) (failed error) {
-	disk, owed := r.config.Store, time.Duration(0)
-	pace := func(bytes int) bool {
+// rereadLoop lets packs whose reads have failed count again, once the fault has passed.
+func (r *Repairer) rereadLoop(ctx context.Context) {
+	disk, pace := r.config.Store, scrubPace(ctx)
+	for rest := minReread; wait.For(ctx, rest); {
+		slots := disk.UnreadableSlots()
+		for _, slot := range slots {
+			if ctx.Err() == nil {
+				_ = disk.Scrub(slot, pace) // they stay marked
+			}
+		}
+		if rest = min(2*rest, maxReread); len(slots) == 0 {
+			rest = minReread
+		}
+	}
+}
+
+func scrubPace(ctx context.Context) func(bytes int) bool {
+	var owed time.Duration
+	return func(bytes int) bool {
 		if owed += time.Duration(bytes) * time.Second / scrubBytesPerSecond; owed > 5*time.Millisecond {
 			wait.For(ctx, owed)
 			owed = 0
 		}
 		return ctx.Err() == nil
 	}
+}
+
+// scrub reads every stored byte, newest slot first. A pass over a large disk takes
+// days, so it keeps its place: otherwise restarts could keep it from the oldest slots for ever.
+func (r *Repairer) scrub(ctx context.Context) (failed error) {
+	disk, pace := r.config.Store, scrubPace(ctx)
 	last, reached := auction.Slot(math.MaxUint64), auction.Slot(disk.Bookmark(store.Scrubbed))
 	var resealed repair.Span
 	for done := 0; ; done++ {

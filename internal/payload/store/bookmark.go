@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -35,21 +36,35 @@ const (
 	hasEnds Bookmark = 'h'
 )
 
-// Bookmark reads one.
-func (s *Store) Bookmark(name Bookmark) (at uint64) {
-	_ = s.index.Read(func(db *pebble.DB) error { // the work is done again
-		value, err := kv.Get(db, []byte{bookmarkPrefix, byte(name)})
-		if len(value) == 8 {
-			at = binary.BigEndian.Uint64(value)
+// bookmarks mirrors the index's, so that no read that fails can pass for a bookmark of zero.
+type bookmarks [256]atomic.Uint64
+
+// load leaves corruption to the index, which reports it as a loss of everything.
+func (b *bookmarks) load(db *pebble.DB) error {
+	var found [len(b)]uint64
+	err := kv.Scan(db, []byte{bookmarkPrefix}, []byte{bookmarkPrefix + 1}, kv.Ascending, func(key, value []byte) error {
+		if len(key) == 2 && len(value) == 8 {
+			found[key[1]] = binary.BigEndian.Uint64(value)
 		}
-		return err
+		return nil
 	})
-	return at
+	if err != nil && !kv.IsCorruption(err) {
+		return err
+	}
+	for name, at := range found {
+		b[name].Store(at)
+	}
+	return nil
 }
+
+// Bookmark returns one.
+func (s *Store) Bookmark(name Bookmark) uint64 { return s.bookmarks[name].Load() }
 
 // SetBookmark moves one. It is synced within a second, unless the disk is failing.
 func (s *Store) SetBookmark(name Bookmark, at uint64) {
-	_ = s.set([]byte{bookmarkPrefix, byte(name)}, binary.BigEndian.AppendUint64(nil, at)) // the index logs its failures
+	if s.set([]byte{bookmarkPrefix, byte(name)}, binary.BigEndian.AppendUint64(nil, at)) == nil { // the index logs its failures
+		s.bookmarks[name].Store(at)
+	}
 }
 
 // RaiseBookmark moves one up to a slot, unless it is past that.

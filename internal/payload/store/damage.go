@@ -2,7 +2,9 @@ package store
 
 import (
 	"errors"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -12,9 +14,9 @@ import (
 // damage is what reads have found wrong with the disk.
 type damage struct {
 	mu sync.Mutex
-	// unreadable has the packs whose reads fail. Their bids stay in the index,
+	// unreadable has the slots of the packs whose reads fail. Their bids stay in the index,
 	// since the fault may pass and they may be the last copies.
-	unreadable map[uint64]bool
+	unreadable map[uint64]auction.Slot
 	// The slots from first to last have lost bids since they were last taken, if found is set.
 	first, last auction.Slot
 	found       bool
@@ -41,6 +43,14 @@ func (s *Store) TakeDamage() (first, last auction.Slot, found bool) {
 	defer d.mu.Unlock()
 	found, d.found = d.found, false
 	return d.first, d.last, found
+}
+
+// HasNewDamage reports whether TakeDamage would find any.
+func (s *Store) HasNewDamage() bool {
+	d := &s.damage
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.found
 }
 
 // Losses returns them as of now.
@@ -93,7 +103,7 @@ func blamesFile(err error) bool {
 func (s *Store) reading(e *entry, use func(reader) error) error {
 	slot, pack := e.Bid.Key.Slot, e.Place.Pack
 	err := s.files.reading(slot, pack, use)
-	if blamesFile(err) && s.damage.setUnreadable(pack, true) {
+	if blamesFile(err) && s.damage.markUnreadable(e) {
 		s.logger.Error("a pack cannot be read; its bids are to be restored from other relays", "slot", slot, "error", err)
 		s.log.spoil(pack)
 		s.noteDamage(slot, slot)
@@ -101,19 +111,32 @@ func (s *Store) reading(e *entry, use func(reader) error) error {
 	return err
 }
 
-func (d *damage) setUnreadable(pack uint64, unreadable bool) (changed bool) {
+func (d *damage) markUnreadable(e *entry) (isNew bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if changed = d.unreadable[pack] != unreadable; unreadable {
-		d.unreadable[pack] = true
-	} else {
-		delete(d.unreadable, pack)
-	}
-	return changed
+	_, marked := d.unreadable[e.Place.Pack]
+	d.unreadable[e.Place.Pack] = e.Bid.Key.Slot
+	return !marked
+}
+
+// markReadable clears the marks of a slot's packs, except some.
+func (d *damage) markReadable(slot auction.Slot, except map[uint64]bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	maps.DeleteFunc(d.unreadable, func(pack uint64, of auction.Slot) bool { return of == slot && !except[pack] })
+}
+
+// UnreadableSlots returns those with a pack whose reads have failed, in order. Its bids count again once a Scrub has read it.
+func (s *Store) UnreadableSlots() []auction.Slot {
+	d := &s.damage
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Compact(slices.Sorted(maps.Values(d.unreadable)))
 }
 
 func (d *damage) isUnreadable(e *entry) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.unreadable[e.Place.Pack]
+	_, marked := d.unreadable[e.Place.Pack]
+	return marked
 }

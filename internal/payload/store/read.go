@@ -63,7 +63,7 @@ func (s *Store) drop(e *entry, cause error) {
 	if s.index.Write(func(db *pebble.DB) error { return kv.Commit(db, pebble.NoSync, remove) }) == nil {
 		s.written.Raise()
 	} else {
-		s.damage.setUnreadable(e.Place.Pack, true) // it is still listed, and must not count
+		s.damage.markUnreadable(e) // it is still listed, and must not count
 	}
 	s.noteDamage(e.Bid.Key.Slot, e.Bid.Key.Slot)
 }

@@ -19,6 +19,9 @@ var hasEndsKey = []byte{bookmarkPrefix, byte(hasEnds)}
 // recover runs whenever the index has been opened. It adds what only the open packs hold, and seals them.
 func (s *Store) recover(db *pebble.DB) error {
 	s.log.abandon()
+	if err := s.bookmarks.load(db); err != nil {
+		return err
+	}
 	names, err := s.files.List(s.files.openDir())
 	if err != nil {
 		return err
@@ -48,8 +51,8 @@ func (s *Store) recover(db *pebble.DB) error {
 
 // checkEnds notes a loss unless each open pack has been indexed as far as it was synced.
 func (s *Store) checkEnds(db *pebble.DB, replayed []*pack, synced map[uint64]uint32, known bool) (err error) {
-	expected, _ := kv.Get(db, hasEndsKey) // the index reports its own damage
-	if !known && expected != nil {
+	expected := s.Bookmark(hasEnds) != 0
+	if !known && expected {
 		err = s.noteLoss(endsName, 0, math.MaxUint64)
 	}
 	found := map[uint64]uint32{}
@@ -64,7 +67,7 @@ func (s *Store) checkEnds(db *pebble.DB, replayed []*pack, synced map[uint64]uin
 	if err == nil {
 		err = s.ends.reset(found)
 	}
-	if err != nil || expected != nil {
+	if err != nil || expected {
 		return err
 	}
 	return kv.Commit(db, pebble.Sync, noteEnds)
@@ -96,7 +99,9 @@ func (s *Store) replay(db *pebble.DB, p *pack) error {
 				enter(batch, e, e.value())
 			}
 		}
-		if hasEntryFrom(file, p) {
+		if torn, err := hasEntryFrom(file, p); err != nil {
+			return err
+		} else if torn {
 			if err := s.noteShortPack(p.id); err != nil {
 				return err
 			}
@@ -110,14 +115,17 @@ func (s *Store) replay(db *pebble.DB, p *pack) error {
 }
 
 // hasEntryFrom reports whether a record was written to its end, beyond what could be replayed. It may then have been synced, by a release that kept no ends.
-func hasEntryFrom(file vfs.File, p *pack) bool {
+func hasEntryFrom(file vfs.File, p *pack) (bool, error) {
 	info, err := file.Stat()
 	for offset := p.size; err == nil && int64(offset) < min(info.Size(), 2*maxPackSize); offset += blockSize {
-		if e, _, _ := readRecord(reader{file}, p.id, offset); e != nil {
-			return true
+		e, _, unread := readRecord(reader{file}, p.id, offset)
+		if e != nil {
+			return true, nil
+		} else if !errors.Is(unread, ErrCorrupt) {
+			err = unread
 		}
 	}
-	return false
+	return false, err
 }
 
 func (s *Store) noteShortPack(id uint64) error {

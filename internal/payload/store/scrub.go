@@ -39,11 +39,7 @@ func (s *Store) Scrub(slot auction.Slot, pace func(bytes int) bool) error {
 			return nil
 		}
 	}
-	for _, e := range entries {
-		if !unreadable[e.Place.Pack] {
-			s.damage.setUnreadable(e.Place.Pack, false)
-		}
-	}
+	s.damage.markReadable(slot, unreadable)
 	return nil
 }
 

@@ -92,6 +92,7 @@ type Store struct {
 	whole     wholeness
 	kept      keeping
 	raising   sync.Mutex
+	bookmarks bookmarks
 	cursors   cursors
 
 	written, damaged wait.Signal
@@ -111,7 +112,7 @@ func Open(dir string, options Options) (*Store, error) {
 		waiting:      make(chan *put, maxWaitingPuts),
 		waitingBytes: semaphore.NewWeighted(maxWaitingBytes),
 		writer:       make(chan struct{}, 1),
-		damage:       damage{unreadable: map[uint64]bool{}},
+		damage:       damage{unreadable: map[uint64]auction.Slot{}},
 		written:      wait.NewSignal(),
 		damaged:      wait.NewSignal(),
 	}

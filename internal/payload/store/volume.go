@@ -40,10 +40,18 @@ const volumeName = "%016x-%d-%d" + VolumeSuffix
 type VolumeUser = func(name string, size int64, content func() io.Reader) error
 
 // Volumes lends each of a slot's packs as a volume.
-// It checks no bytes, so Scrub comes before a copy. A pack whose reads have failed counts as no copy, and is left out.
+// It checks no bytes, so Scrub comes before a copy. If it leaves out a pack whose reads have failed, it ends with an *UnreadableError.
 func (s *Store) Volumes(slot auction.Slot, use VolumeUser) error {
-	entries, err := s.entries(keyOf(bidPrefix, slot))
-	entries = slices.DeleteFunc(entries, s.damage.isUnreadable)
+	all, err := s.entries(keyOf(bidPrefix, slot))
+	var entries []*entry
+	var left UnreadableError
+	for _, e := range all {
+		if s.damage.isUnreadable(e) {
+			left.Refs = append(left.Refs, e.Bid.Ref())
+		} else {
+			entries = append(entries, e)
+		}
+	}
 	slices.SortFunc(entries, byPlace)
 	for len(entries) > 0 && err == nil {
 		n := 1
@@ -53,7 +61,17 @@ func (s *Store) Volumes(slot auction.Slot, use VolumeUser) error {
 		err = s.files.reading(slot, entries[0].Place.Pack, func(pack reader) error { return lendVolume(pack, entries[:n], use) })
 		entries = entries[n:]
 	}
+	if err == nil && len(left.Refs) > 0 {
+		return &left
+	}
 	return err
+}
+
+// UnreadableError has the bids that a disk lists and cannot read. They may be the last copies.
+type UnreadableError struct{ Refs []auction.Ref }
+
+func (e *UnreadableError) Error() string {
+	return fmt.Sprintf("%d of its bids cannot be read from this disk", len(e.Refs))
 }
 
 func lendVolume(pack reader, entries []*entry, use VolumeUser) error {

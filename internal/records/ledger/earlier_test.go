@@ -37,7 +37,7 @@ func newEarlier(t *testing.T, claims func(id roster.RelayID, voters []roster.Mem
 	n, rows := aging{newNetwork(t), t, 500}, oneBlock(950, 10, 20, 30, 10)
 	for id := range roster.RelayID(3) {
 		n.leave(id, rows[id:id+2], claims(id, votersOf(n.links.Roster)))
-		n.relays[id].config.TraceSlots = n.traceSlots
+		n.relays[id].config.TraceSlots = n.tracePeriod
 		require.NoError(t, n.relays[id].config.Store.DeleteBefore(951))
 	}
 	return n

@@ -50,9 +50,10 @@ type Config struct {
 	Refilling func() bool
 	// FoundWholeFrom is the store's WholeFrom as it was opened, before this run doubted it.
 	FoundWholeFrom auction.Slot
-	// TraceSlots is how much longer than a bid its slot's record is kept. KeepFrom, if set, is the first slot whose bids are kept once a given one is on sale.
-	TraceSlots auction.Slot
-	KeepFrom   func(newest auction.Slot) auction.Slot
+	// TraceSlots, if set, returns how much longer than a bid its slot's record is kept. A fork may change that.
+	TraceSlots func() auction.Slot
+	// KeepFrom, if set, is the first slot whose bids are kept once a given one is on sale.
+	KeepFrom func(newest auction.Slot) auction.Slot
 	// AwaitLull returns once the network is not at the height of an auction, or ctx ends.
 	AwaitLull func(context.Context)
 	Logger    *slog.Logger

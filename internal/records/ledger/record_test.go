@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/repair"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/timetable"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
@@ -74,12 +76,14 @@ func newAging(t *testing.T, traceSlots auction.Slot) aging {
 
 func (n aging) recordBelow(settled auction.Slot) {
 	for _, r := range n.relays {
-		r.config.TraceSlots, r.config.KeepFrom = n.traceSlots, func(newest auction.Slot) auction.Slot { return max(newest, 100) - 100 }
+		r.config.TraceSlots, r.config.KeepFrom = n.tracePeriod, func(newest auction.Slot) auction.Slot { return max(newest, 100) - 100 }
 		r.config.Closed = func() auction.Slot { return settled }
 		r.config.SettledBelow = r.config.Closed
 	}
 	n.record()
 }
+
+func (n aging) tracePeriod() auction.Slot { return n.traceSlots }
 
 // reach applies retention at every relay that is up, as of a slot.
 func (n aging) reach(closed auction.Slot) {
@@ -409,4 +413,15 @@ func TestTheSlotThatWasBeingWrittenIsListedAfterAPowerCut(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, "A34", breach)
+}
+
+func TestTracesKeepTheirPeriodWhenSlotsAreShortened(t *testing.T) {
+	var forks []auction.Retiming
+	times := timetable.Timetable{SlotDuration: 4 * time.Second, Retimings: func() []auction.Retiming { return forks }}
+	r := newNetwork(t).relays[0]
+	r.config.TraceSlots = func() auction.Slot { return times.SlotsBeyond(400 * time.Second) }
+	require.NoError(t, r.config.Store.DeleteBefore(900))
+	require.EqualValues(t, 800, r.wish())
+	forks = []auction.Retiming{{From: 910, Length: 2 * time.Second}}
+	require.EqualValues(t, 700, r.wish())
 }

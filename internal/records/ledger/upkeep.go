@@ -113,7 +113,11 @@ func (l *Ledger) marks() (marks, error) {
 
 // wish returns the slot before which this relay's settings keep no record.
 func (l *Ledger) wish() auction.Slot {
-	return max(l.config.Store.KeepsFrom(), l.config.TraceSlots) - l.config.TraceSlots
+	before := l.config.Store.KeepsFrom()
+	if l.config.TraceSlots != nil {
+		before -= min(before, l.config.TraceSlots())
+	}
+	return before
 }
 
 // DeletedBelow returns the slot before which some voter is known here to have deleted bids.
