@@ -22,7 +22,9 @@ If a quorum has lost or restored its disks, the voters wait for this command eve
 Repair likewise waits for a present or former voter that may have the last copy of a bid. Naming it gives up those bids.
 
 First make sure that the named voters are switched off, and ask every member whether the roster has been replaced. ` +
-		`If it has, install the newest roster instead: a voter that is only out of reach may be serving under it.`
+		`If it has, install the newest roster instead: a voter that is only out of reach may be serving under it.
+
+The command refuses while any relay has a later roster installed than the data folders know. docs/recovery.md says how to go on under that one.`
 }
 
 func (c *recoverCmd) Run(ctx context.Context) error {

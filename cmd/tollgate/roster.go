@@ -129,7 +129,7 @@ func (c *rosterRefoundCmd) Run(ctx context.Context) error {
 	installed, agreed := rostersOnDisk("tollgate.toml")
 	if c.Edits.From == "" && agreed != nil && installed.Fingerprint() != agreed.Listing().Fingerprint {
 		return fmt.Errorf("the installed roster is version %d (%v), but the last that this relay saw take over is version %d (%v), whose voters may hold the bids\n"+
-			"Give the roster that was in force as --from. `tollgate roster show` prints this relay's",
+			"Give the last roster that took over as --from. If this folder is from a backup, that may be the installed one. `tollgate roster show` prints this folder's",
 			installed.Version, installed.Fingerprint(), agreed.Version, agreed.Listing().Fingerprint)
 	}
 	return c.Edits.print(ctx, func(r *config.Roster, change config.Change) (*config.Roster, error) {

@@ -1,13 +1,16 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/live"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 	"github.com/tollgate-relay/tollgate/internal/ops/survey"
@@ -89,8 +92,18 @@ func (r *Relay) serveHead(w http.ResponseWriter, _ *http.Request) {
 }
 
 // waive serves `tollgate recover`.
-func (r *Relay) waive(_ context.Context, gone []string) (struct{}, error) {
-	return r.obey(func(l *membership.Epochs) (node.Event, error) { return l.Waiver(gone) }, "an operator says to go on without voters that are gone", "voters", gone)
+func (r *Relay) waive(ctx context.Context, gone []string) (struct{}, error) {
+	heard := map[string]*membership.Progress{}
+	asked := slices.DeleteFunc(slices.Clone(r.home().Relays), func(m config.Member) bool { return slices.Contains(gone, m.Name) })
+	for _, reply := range r.coop.Ask(ctx, survey.Patience, asked, struct{}{}) {
+		if heard[reply.Relay] = nil; reply.Answer != nil {
+			heard[reply.Relay] = &reply.Answer.Roster
+		}
+	}
+	return r.obey(func(l *membership.Epochs) (node.Event, error) {
+		event, err := l.Waiver(gone)
+		return event, cmp.Or(err, l.CheckWaiver(heard))
+	}, "an operator says to go on without voters that are gone", "voters", gone)
 }
 
 // found serves `tollgate found`.

@@ -8,6 +8,9 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/pace"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
+	"github.com/tollgate-relay/tollgate/internal/core/node"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/timetable"
 	"github.com/tollgate-relay/tollgate/internal/ingest"
 	"github.com/tollgate-relay/tollgate/internal/ops/backup"
@@ -54,6 +57,19 @@ func (r *Relay) expiredBelow() auction.Slot {
 
 func (r *Relay) newestSlot() auction.Slot {
 	return max(r.auctions.Newest(), r.network.SlotAt(r.networkTime())+1)
+}
+
+// firstUnsold is the first slot in which a quorum that has just started would vote.
+func (r *Relay) firstUnsold() auction.Slot {
+	if now := r.wallClock(); !now.Before(r.network.GenesisTime) {
+		return r.network.SlotAt(now) + 2
+	}
+	return 0
+}
+
+func (r *Relay) goneVoters() (gone []roster.RelayID) {
+	r.driver.inspect(func(l *membership.Epochs, now node.Time) { gone, _ = l.Gone(now) })
+	return gone
 }
 
 var errSettled = errors.New("its slot was over before it reached the disk, so it counts as no copy")

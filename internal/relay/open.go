@@ -152,7 +152,7 @@ func (r *Relay) open(ctx context.Context) (closeAll func(), err error) {
 	r.driver = newDriver(epochs, r.now, r.notices.collect, r.perform, r.expose, r.transport.Gather)
 	r.validation = r.newValidation()
 
-	if err := patiently(func() error { return r.openReporting(foundWholeFrom) }); err != nil {
+	if err := patiently(func() error { return r.openReporting(foundWholeFrom, intact) }); err != nil {
 		return closeAll, err
 	}
 	r.treasury.Sales = r.ledger

@@ -34,7 +34,7 @@ func (r *Relay) spreadDoubt() error {
 	if !r.putBack.Load() {
 		return nil
 	}
-	if err := errors.Join(r.tables.Doubt(), r.repairer.Doubt()); err != nil {
+	if err := errors.Join(r.tables.Doubt(), r.repairer.Doubt(), r.ledger.Doubt()); err != nil {
 		return err
 	}
 	r.log.Warn("this voter does not trust its data folder, and recovers from its peers", "because", "a peer remembers a later run")

@@ -43,14 +43,16 @@ type reporting struct {
 	clockAhead atomic.Int64
 }
 
-func (r *Relay) openReporting(foundWholeFrom auction.Slot) (err error) {
-	self := r.setup.Self.ID
+func (r *Relay) openReporting(foundWholeFrom auction.Slot, intact bool) (err error) {
+	self, installed := r.setup.Self.ID, r.rosterFile.Load()
 	r.ledger, err = ledger.Open(ledger.Config{
 		Dir: filepath.Join(r.setup.Relay.DataDir, "ledger"), Self: r.setup.Self.ID, Name: r.setup.Self.Name, Roster: r.home().Members(),
 		Peers: r.calls, Group: &r.tables, Store: r.store, Closed: r.lastClosedSlot, SettledBelow: r.settledBelow, FoundWholeFrom: foundWholeFrom,
 		Repaired: func() bool { return r.repairer.Progress().Whole }, AwaitLull: r.awaitLull, Logger: r.log,
 		TraceSlots: func() auction.Slot { return r.timetable.SlotsBeyond(r.setup.Relay.TraceRetention.Duration) }, KeepFrom: r.timetable.KeepFrom,
 		Refilling: func() bool { return r.store.WholeFrom() == repair.Refilling || r.store.Unchecked() },
+		Copied:    !intact && !r.dataDir.HasMovedTo(installed.Network()), LastOnSale: r.dataDir.LastOnSale(), FirstUnsold: r.firstUnsold, Gone: r.goneVoters,
+		MayBeFounding: installed.FoundBy != nil && !installed.FoundedAgain && r.wallClock().Before(*installed.FoundBy),
 	})
 	if err != nil {
 		return err

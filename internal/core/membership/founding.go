@@ -16,6 +16,8 @@ func (l *Epochs) Founding() (node.Event, error) {
 	switch t := l.waiting(); {
 	case !l.votesIn(l.list[0]):
 		return nil, errors.New("this relay is not a voter: run the command at one that is")
+	case l.latest() == nil:
+		return nil, errors.New("this network has been founded already, and " + l.rootlessNote())
 	case t == nil || !l.looksNew(t):
 		return nil, errors.New("this network has been founded already: see `tollgate status`")
 	case len(t.node.WaitsFor()) > 0:

@@ -19,7 +19,9 @@ type untraceable struct{}
 // present or former voters that are gone for good, or the reason why that cannot help.
 func (l *Epochs) Waiver(gone []string) (node.Event, error) {
 	t := cmp.Or(l.waiting(), l.latest())
-	if t == nil || t.node == nil || !l.votesIn(t) {
+	if t == nil {
+		return nil, errors.New(l.rootlessNote())
+	} else if t.node == nil || !l.votesIn(t) {
 		return nil, errors.New("this relay is not a voter of a roster in force: run the command at one that is")
 	}
 	if l.chain.partial && len(gone) == 0 && l.waiting() == nil {

@@ -30,6 +30,10 @@ type Progress struct {
 	Planned string `json:"planned,omitempty"`
 	// Waiting is the version that is installed here, and is due but not agreed.
 	Waiting uint32 `json:"waiting,omitempty"`
+	// Later is an installed version that may have taken over without this relay's knowing.
+	Later uint32 `json:"later,omitempty"`
+	// Stalled is set while this voter's disk is empty or a copy, and it waits for other voters or an operator.
+	Stalled bool `json:"stalled,omitempty"`
 	// Approves is the version that this relay's operator backs, until it is agreed or the slot ApprovesUntil is over.
 	Approves      uint32       `json:"approves,omitempty"`
 	ApprovesUntil auction.Slot `json:"approves_until_slot,omitempty"`
@@ -42,7 +46,7 @@ type Progress struct {
 
 // Progress describes the rosters, and any silent relays that repair waits for. It has no effects.
 func (l *Epochs) Progress(now node.Time, awaited ...roster.RelayID) Progress {
-	progress := Progress{Note: l.explain(now)}
+	progress := Progress{Note: l.explain(now), Later: l.laterVersion(), Stalled: l.waiting() != nil}
 	if len(awaited) > 0 && l.waiting() == nil {
 		progress.Note = strings.TrimPrefix(progress.Note+"; "+l.lastCopyNote(awaited), "; ")
 	}
@@ -92,6 +96,8 @@ func (l *Epochs) explain(now node.Time) string {
 			"if there is none, stop it, put bids/ back unless it is lost for good, and delete voter.json"
 	case waiting != nil && len(waiting.node.WaitsFor()) == 0 && l.looksNew(waiting):
 		return "no voter remembers this network: if it is new, run `tollgate found`, and if a quorum has lost its disks, see `tollgate recover --help`"
+	case waiting != nil && len(waiting.node.WaitsFor()) == 0 && l.laterVersion() > 0:
+		return "a quorum has lost its disks, and `tollgate recover` does not go back on a roster: " + laterNote(l.laterVersion(), "this relay", latest.Version)
 	case waiting != nil && len(waiting.node.WaitsFor()) == 0:
 		return "a quorum has lost its disks, and may have forgotten a roster change: install the newest roster, or if this is it, see `tollgate recover --help`"
 	case waiting != nil:
@@ -104,7 +110,7 @@ func (l *Epochs) explain(now node.Time) string {
 	case len(l.strays()) > 0:
 		return l.strayNote()
 	case latest == nil:
-		return fmt.Sprintf("version %d waits for word from a relay of the roster that it replaces", file.Version)
+		return l.rootlessNote()
 	case l.chain.partial:
 		return "an earlier release did not record which former voters may have the last copies of bids: start every member, and if this note stays, run `tollgate recover --lost-disks` at a voter"
 	case latest.Paxos.Chosen.To == latest.Fingerprint:

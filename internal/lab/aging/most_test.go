@@ -1,11 +1,14 @@
 package aging
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 )
 
 // Bids do not outlast these faults, but every list must.
@@ -48,4 +51,45 @@ func (w *world) strikeMost(spared *voter) {
 		}
 		v.start(intact)
 	}
+}
+
+func TestNoSlotSinceAQuorumsBackupsIsListedInPart(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds {
+		bubble.Run(t, fmt.Sprint(seed), func(t *testing.T) {
+			w := newWorld(t, 4*seed+3)
+			w.trade(6)
+			w.restartInTurn(func(v *voter) { v.backup = w.copyOf(v.folder) })
+			backedUp := w.sold
+			w.trade(3)
+			lost := w.voters[seed%2:] // a spared voter lacks some bids of the open slots
+			for _, v := range lost {
+				v.stop()
+			}
+			for _, v := range lost {
+				v.folder = w.copyOf(v.backup)
+				v.start(false)
+			}
+			restored := w.sold
+			w.pass(slotTime)
+			for range 2 {
+				w.pass(8 * slotTime)
+				for slot := auction.Slot(firstSlot + 2); slot < restored; slot++ {
+					w.checkListUnlessLost(slot, slot >= backedUp-2)
+				}
+				w.restartInTurn(func(*voter) {})
+			}
+			w.settle()
+		})
+	}
+}
+
+func (w *world) checkListUnlessLost(slot auction.Slot, mayBeLost bool) {
+	q := ledger.All(ledger.Received)
+	q.Oldest, q.Newest = slot, slot
+	_, err := w.anyVoter().ledger.Find(w.Context(), q)
+	if refusal, ok := errors.AsType[*auction.Refusal](err); !mayBeLost || !ok || refusal.Code != auction.Expired {
+		w.checkList(slot, true)
+	}
+	w.pass(120 * time.Millisecond)
 }

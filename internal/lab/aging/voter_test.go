@@ -128,7 +128,7 @@ func (v *voter) start(intact bool) {
 	}
 	rows, err = ledger.Open(ledger.Config{
 		Dir: v.folder.ledger, Self: v.id, Roster: w.links.Roster, Peers: w.links.Ports[v.id], Group: tables, Store: bids, Closed: w.closed,
-		SettledBelow: w.closed, FoundWholeFrom: found,
+		SettledBelow: w.closed, FoundWholeFrom: found, Copied: !intact, FirstUnsold: func() auction.Slot { return w.sold },
 		Repaired: func() bool { return repairs.Progress().Whole }, Refilling: func() bool { return bids.WholeFrom() == repair.Refilling },
 		TraceSlots: func() auction.Slot { return w.traceSlots }, KeepFrom: times.KeepFrom, AwaitLull: func(context.Context) {}, Logger: quiet,
 	})

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -15,7 +16,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
 )
 
-// The store opens with reads that fail from the nth on, for each n. It must not open with a bookmark at 0.
+// The store opens with reads of its index that fail from the nth on, for each n. It must not open with a bookmark at 0.
 func TestAReadThatFailsTakesNoBookmarkBack(t *testing.T) {
 	files := vfs.NewMem()
 	disk := storetest.Open(t, store.Options{FS: files})
@@ -27,7 +28,7 @@ func TestAReadThatFailsTakesNoBookmarkBack(t *testing.T) {
 	require.NoError(t, disk.Close())
 	var readsLeft atomic.Int64
 	failing := errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && readsLeft.Add(-1) < 0 {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") && readsLeft.Add(-1) < 0 {
 			return syscall.EIO
 		}
 		return nil

@@ -28,6 +28,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/codec"
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -64,6 +65,9 @@ type Dir struct {
 	memory *memory
 
 	tablesDoubted bool
+	// lastNetwork and lastOnSale are as the folder was found.
+	lastNetwork string
+	lastOnSale  auction.Slot
 
 	mu         sync.Mutex
 	generation uint64
@@ -103,7 +107,7 @@ func open(files vfs.FS, path, marker, volatile string, owner []byte) (*Dir, Cont
 	doubt := d.doubt(&last, at >= 0, bidsMadeAt, remembered)
 	if len(last.Versions) > 0 && d.doubt(&last, true, bidsMadeAt, remembered) == "" {
 		found.LastNetwork = last.Versions[len(last.Versions)-1].Network
-		d.version.Network = found.LastNetwork
+		d.version.Network, d.lastNetwork = found.LastNetwork, found.LastNetwork
 	}
 	if d.tablesDoubted, err = doubtTables(path, doubt != ""); err != nil {
 		return nil, found, errors.Join(err, d.memory.close())
@@ -124,6 +128,9 @@ func open(files vfs.FS, path, marker, volatile string, owner []byte) (*Dir, Cont
 		}
 		if record := &found.Records[i].Recovery; doubt != "" {
 			record.LostBids, found.Doubt = record.LostBids || doubt == otherBids, doubt
+		}
+		if record := found.Records[i].Recovery; !record.LostBids {
+			d.lastOnSale = max(d.lastOnSale, record.Slot)
 		}
 		d.version.Records = append(d.version.Records, found.Records[i].Recovery)
 	}
@@ -194,6 +201,12 @@ func decodeCheckpoint(remembered image) (whole *message.Checkpoint) {
 
 // Close leaves the last checkpoint in the machine's memory. The relay must have stopped voting.
 func (d *Dir) Close() error { return errors.Join(d.memory.close(), d.marker.Close()) }
+
+// LastOnSale returns the newest slot that had gone on sale when the folder and its bids were last in use, or zero.
+func (d *Dir) LastOnSale() auction.Slot { return d.lastOnSale }
+
+// HasMovedTo reports whether the folder comes straight from a network other than one, and so has lost nothing.
+func (d *Dir) HasMovedTo(network string) bool { return d.lastNetwork != "" && d.lastNetwork != network }
 
 // Run returns a secret that only those who can read the folder know, and that lasts for this run.
 func (d *Dir) Run() string { return d.run }

@@ -37,6 +37,27 @@ type book struct {
 	// closed and whole are slots that the copy was found to speak for, in one round of its standing.
 	closed, whole spans
 	round         int
+
+	// proofs are the slots for which a whole sheet has been merged, until contents has found them so.
+	proofsMu sync.Mutex
+	proofs   spans
+}
+
+func (b *book) index(batch *pebble.Batch, before, after []byte) error {
+	if len(after) >= sheetHeadSize && after[8] == bidsPart {
+		b.proofsMu.Lock()
+		b.proofs = spansOf(append(b.proofs, reach(slotIn(after), slotIn(after[sheetNameSize+8*wholeReach:])))...)
+		b.proofsMu.Unlock()
+	}
+	return indexSheet(batch, before, after)
+}
+
+// unreadProofs returns those that some whole slots lack. One may be noted before its write shows.
+func (b *book) unreadProofs(whole spans, live span) spans {
+	b.proofsMu.Lock()
+	defer b.proofsMu.Unlock()
+	b.proofs = b.proofs.without(whole).within(live)
+	return slices.Clone(b.proofs)
 }
 
 func filterKey(filter []byte, slot auction.Slot) []byte {
@@ -98,7 +119,7 @@ func (b *book) scanKeys(lower, upper []byte, order kv.Order, limit int) (keys []
 	return keys, err
 }
 
-// contents returns the slots that this copy has closed, and those that it has whole. It reads only what was not closed before.
+// contents returns the slots that this copy has closed, and those that it has whole. It reads only what may have changed.
 func (b *book) contents() (closed, whole spans, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -106,8 +127,17 @@ func (b *book) contents() (closed, whole spans, _ error) {
 		b.closed, b.whole, b.round = nil, nil, round
 	}
 	closed, whole = slices.Clone(b.closed), slices.Clone(b.whole)
+	live := span{auction.Slot(b.horizon.Load()), lastSlot}
+	unread := b.closed.gaps(live)
+	for _, proof := range b.unreadProofs(b.whole, live) {
+		// The sheet that proves a slot may be that of a later one, which was whole already.
+		if next := b.whole.within(span{proof.End, lastSlot}); len(next) > 0 && next[0].First == proof.End {
+			proof.End = next[0].End
+		}
+		unread = append(unread, proof)
+	}
 	err := b.DB().Read(func(db *pebble.DB) (err error) {
-		for _, gap := range b.closed.gaps(span{auction.Slot(b.horizon.Load()), lastSlot}) {
+		for _, gap := range spansOf(unread...) {
 			err = errors.Join(err, kv.Scan(db, sheetsFrom(gap.First), sheetsFrom(gap.End), kv.Ascending, func(key, numbers []byte) error {
 				if slot := slotIn(key[1:]); key[1+8] == bidsPart {
 					closed = closed.followedBy(reach(slot, slotIn(numbers[8*closedReach:])))

@@ -74,9 +74,13 @@ func (l *Ledger) keepClosing(ctx context.Context, slots func() span, turn time.D
 }
 
 // closeAll works down through the gaps in some slots, and passes over those that cannot be decided yet.
-func (l *Ledger) closeAll(ctx context.Context, left span) (undecided error) {
+func (l *Ledger) closeAll(ctx context.Context, slots span) error {
+	return l.closeGaps(ctx, slots, l.gapsIn)
+}
+
+func (l *Ledger) closeGaps(ctx context.Context, left span, gapsIn func(span) (spans, error)) (undecided error) {
 	for width := auction.Slot(1); ctx.Err() == nil; {
-		gaps, err := l.gapsIn(left)
+		gaps, err := gapsIn(left)
 		if err != nil || len(gaps) == 0 {
 			return errors.Join(err, undecided)
 		}

@@ -23,7 +23,7 @@ type holding struct {
 
 	// Before PartialBelow it may lack bids that it should hold under the newest roster.
 	PartialBelow auction.Slot
-	// In Lost it may lack some that it once held, and in Unsure some that have expired. Unread had too many for one query.
+	// In Lost it may lack some that it once held, and in Unsure some that no repair can bring. Unread had too many for one query.
 	Lost, Unsure, Unread spans
 	// Tenures are what an earlier release knew of expired bids' rows.
 	Tenures []tenure
@@ -55,6 +55,8 @@ func (h *holding) isPartial(slot auction.Slot) bool { return slot < h.PartialBel
 type coverage struct {
 	view  replicated.View
 	heard map[roster.RelayID]holding
+	// gone are the voters that an operator has given up. Nothing waits for them.
+	gone []roster.RelayID
 }
 
 // rosterOf returns the one whose voters hold a slot's bids.
@@ -107,11 +109,14 @@ func (c *coverage) verdict(slot auction.Slot) error {
 	case c.any(func(h holding) bool { return h.Whole.has(slot) }):
 		return nil
 	case c.any(func(h holding) bool { return h.Closed.has(slot) }):
-		return c.despiteClosing(slot)
+		if c.proof(slot) != nil {
+			return errExpired
+		}
+		return nil
 	case !c.meetsHolders(slot):
 		return errIncomplete
-	case c.any(func(h holding) bool { return h.Unsure.has(slot) }):
-		return c.despiteDeletions(slot)
+	case slices.ContainsFunc(members.AllVoters(), func(id roster.RelayID) bool { return c.heard[id].Unsure.has(slot) }):
+		return c.proof(slot)
 	}
 	return nil
 }
@@ -134,23 +139,24 @@ func (c *coverage) meetsHolders(slot auction.Slot) bool {
 	return members.IsQuorum(whole) || !leaverNeeded && !slices.ContainsFunc(members.AllVoters(), silent)
 }
 
-// despiteDeletions looks for voters that vouch for a slot, and that meet every quorum of their roster.
-func (c *coverage) despiteDeletions(slot auction.Slot) error {
+// proof looks for voters that vouch for a slot, and that meet every quorum of their roster.
+func (c *coverage) proof(slot auction.Slot) error {
 	members := c.rosterOf(slot)
-	// mayHold is true of a voter that may yet vouch, once it answers or has been repaired.
-	mayHold := func(id roster.RelayID) bool { return members.Votes(id) && !c.heard[id].Unsure.has(slot) }
+	awaited := func(id roster.RelayID) bool {
+		return members.Votes(id) && !c.answered(id) && !slices.Contains(c.gone, id)
+	}
 	verdict := error(errExpired)
 	for _, among := range c.rostersOfTenures(slot, members) {
 		first, retired := c.claims(slot, among, false), c.claims(slot, among, true)
 		last := func(id roster.RelayID) bool {
 			h, heard := c.heard[id]
-			return retired(id) || heard && among.SameQuorums(members) && mayHold(id) && !h.isPartial(slot) && !h.Unread.has(slot)
+			return retired(id) || heard && among.SameQuorums(members) && members.Votes(id) && !h.Unsure.has(slot) && !c.mayMend(id, slot)
 		}
 		// A silent voter may have the folder of one that has had another id.
-		heirSilent := slices.ContainsFunc(members.AllVoters(), func(id roster.RelayID) bool { return !c.answered(id) && !among.Votes(id) })
+		heirSilent := slices.ContainsFunc(members.AllVoters(), func(id roster.RelayID) bool { return awaited(id) && !among.Votes(id) })
 		mayYet := func(vouches func(roster.RelayID) bool) bool {
 			return among.KeepsACopy(func(id roster.RelayID) bool {
-				return vouches(id) || members.Votes(id) && !c.answered(id) || among.SameQuorums(members) && mayHold(id) && c.mayMend(id, slot) || !members.Votes(id) && heirSilent
+				return vouches(id) || awaited(id) || among.SameQuorums(members) && members.Votes(id) && c.mayMend(id, slot) || !members.Votes(id) && heirSilent
 			})
 		}
 		// Repair moves bids, so original and final holders must never count toward one quorum.
@@ -163,16 +169,7 @@ func (c *coverage) despiteDeletions(slot auction.Slot) error {
 	return verdict
 }
 
-// despiteClosing lets tenures prove a slot that was closed without proof, since their voters may have had no seat at the time.
-func (c *coverage) despiteClosing(slot auction.Slot) error {
-	for _, among := range c.rostersOfTenures(slot, c.rosterOf(slot)) {
-		if among.KeepsACopy(c.claims(slot, among, true)) || among.KeepsACopy(c.claims(slot, among, false)) {
-			return nil
-		}
-	}
-	return errExpired
-}
-
+// mayMend is true of a voter that may yet vouch, once it has been repaired or asked again.
 func (c *coverage) mayMend(id roster.RelayID, slot auction.Slot) bool {
 	h := c.heard[id]
 	return h.isPartial(slot) || h.Unread.has(slot)

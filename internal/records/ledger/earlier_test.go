@@ -173,7 +173,7 @@ func TestADiskVouchesUnderItsRelaysNewKey(t *testing.T) {
 		return holding{Unsure: blank.Unsure, Tenures: []tenure{tenure{0, 100, seated(0, 1, 2)}.inheritedFrom(owner)}}
 	}
 	judge := func(heard map[roster.RelayID]holding) error {
-		return (&coverage{replicated.View{Roster: today}, heard}).verdict(50)
+		return (&coverage{view: replicated.View{Roster: today}, heard: heard}).verdict(50)
 	}
 	require.NoError(t, judge(map[roster.RelayID]holding{0: blank, 3: kept(1), 4: kept(2)}))
 	require.ErrorIs(t, judge(map[roster.RelayID]holding{0: blank, 3: kept(1), 4: kept(1)}), errExpired)

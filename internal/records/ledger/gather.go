@@ -117,7 +117,7 @@ type poll struct {
 func (p *poll) tally(in func(roster.RelayID) bool) (found listing, heard *coverage) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	heard = &coverage{p.view, map[roster.RelayID]holding{}}
+	heard = &coverage{view: p.view, heard: map[roster.RelayID]holding{}}
 	var shared []Row
 	for voter, r := range p.replies {
 		if !in(voter) {
@@ -184,6 +184,9 @@ func (l *Ledger) ask(ctx context.Context, asked request, charge func(bytes int))
 		return struct{}{}, err
 	})
 	found, heard := p.tally(func(roster.RelayID) bool { return true })
+	if l.config.Gone != nil && len(heard.heard) < len(voters) {
+		heard.gone = l.config.Gone()
+	}
 	return found, heard, nil
 }
 

@@ -50,6 +50,15 @@ type Config struct {
 	Refilling func() bool
 	// FoundWholeFrom is the store's WholeFrom as it was opened, before this run doubted it.
 	FoundWholeFrom auction.Slot
+	// Copied is set if the folder may be new or a copy. LastOnSale is the newest slot that it is known to have seen on sale.
+	Copied     bool
+	LastOnSale auction.Slot
+	// MayBeFounding is set if the network's first roster has only just been written.
+	MayBeFounding bool
+	// FirstUnsold, if set, returns the next slot to go on sale.
+	FirstUnsold func() auction.Slot
+	// Gone, if set, returns the voters that an operator has given up.
+	Gone func() []roster.RelayID
 	// TraceSlots, if set, returns how much longer than a bid its slot's record is kept. A fork may change that.
 	TraceSlots func() auction.Slot
 	// KeepFrom, if set, is the first slot whose bids are kept once a given one is on sale.

@@ -30,6 +30,7 @@ var repairedKey = []byte("REPAIRED")
 func (l *Ledger) received(q Query) (rows []Row, h holding, _ error) {
 	round, earlier, hadAll := l.book.Round(), l.earlier.Load(), l.hasAllBids()
 	lostBefore := l.lostSlots()
+	unseenBefore, _ := l.unseenNow()
 	closed, whole, err := l.book.contents()
 	if err != nil {
 		return nil, h, err
@@ -40,10 +41,11 @@ func (l *Ledger) received(q Query) (rows []Row, h holding, _ error) {
 	}
 	h = l.holdingAsVoter()
 	h.Closed, h.Whole = closed.within(q.slots()), whole.within(q.slots())
-	rows, h.Unread, err = l.storedRows(q, closed, listed)
+	rows, h.Unread, err = l.storedRows(q, closed, whole, listed)
 	recorded, unread := l.book.find(q)
 	old, unreadOld := l.earlierRows(q, earlier)
-	if err := errors.Join(err, unread, unreadOld); err != nil {
+	gone, unknown := l.goneBelow()
+	if err := errors.Join(err, unread, unreadOld, unknown); err != nil {
 		return nil, h, err
 	}
 	if h.Marks, err = l.marks(); err != nil || l.book.Round() != round {
@@ -53,7 +55,12 @@ func (l *Ledger) received(q Query) (rows []Row, h holding, _ error) {
 	if l.earlier.Load() != earlier {
 		return l.received(q)
 	}
-	h.Unsure, h.Tenures, h.Wish = l.unsureSlots(h.Marks), l.tenuresIn(q.slots(), earlier, h.Marks), l.wish()
+	h.Unsure, h.Tenures, h.Wish = spansOf(span{0, gone}), l.tenuresIn(q.slots(), earlier, h.Marks), l.wish()
+	if unseen, _ := l.unseenNow(); unseenBefore.Founding {
+		h.Unread = spansOf(slices.Concat(h.Unread, unseenBefore.Slots)...) // it cannot say yet
+	} else {
+		h.Unsure = spansOf(slices.Concat(h.Unsure, unseenBefore.Slots, unseen.Slots)...)
+	}
 	if h.Lost = spansOf(append(lostBefore, l.lostSlots()...)...); !hadAll {
 		h.PartialBelow = max(l.firstSlot, l.book.View().From)
 		if l.isRefilling() {
@@ -77,7 +84,7 @@ func newTo(held, rows []Row) []Row {
 }
 
 // storedRows reads the bids that are in no other list. It stops at some thousands, and says which slots it has left unread.
-func (l *Ledger) storedRows(q Query, closed spans, listed span) (rows []Row, unread spans, _ error) {
+func (l *Ledger) storedRows(q Query, closed, whole spans, listed span) (rows []Row, unread spans, _ error) {
 	var refs []auction.Ref
 	disk, gaps := l.config.Store, closed.gaps(q.slots())
 	for _, s := range slices.Backward(gaps) {
@@ -98,6 +105,9 @@ func (l *Ledger) storedRows(q Query, closed spans, listed span) (rows []Row, unr
 	late, err := disk.Unlisted(q.Oldest, q.Newest, lateBids)
 	if err != nil {
 		return nil, nil, err
+	}
+	if len(late) == lateBids {
+		unread = append(unread, closed.without(whole).within(span{q.Oldest, late[len(late)-1].Slot + 1})...)
 	}
 	refs = append(refs, slices.DeleteFunc(late, func(ref auction.Ref) bool { return gaps.has(ref.Slot) })...)
 	rows, err = l.rowsOf(slices.DeleteFunc(refs, func(ref auction.Ref) bool { return !passes(q.BlockHash, ref.BlockHash) }))
@@ -190,33 +200,3 @@ func (l *Ledger) lostSlots() spans {
 
 // isBounded reports whether the store knows the slots that a refill is for, as after a power cut during a write.
 func isBounded(found store.Losses) bool { return found.Times > 0 && !found.Unbounded }
-
-// unsureSlots are those whose bids this store may lack for good, however well it has been repaired.
-func (l *Ledger) unsureSlots(m marks) spans {
-	disk := l.config.Store
-	wholeFrom, gone := disk.WholeFrom(), max(disk.ExpiredBelow(), auction.Slot(disk.Bookmark(store.Missed)))
-	// Repair brings no bid that its holders had deleted. An earlier release noted how far that went.
-	filled := max(min(wholeFrom, lastSlot-openSlots-1)+openSlots, l.book.View().From)
-	if disk.Bookmark(store.MissedAt) != uint64(filled)+1 {
-		gone = max(gone, min(m.Deleted, filled))
-	}
-	// If every folder is new or a backup, nobody remembers a deletion. Slots since the backup must not pass for empty.
-	var unseen span
-	found := disk.Losses()
-	if l.config.KeepFrom != nil && (wholeFrom != l.config.FoundWholeFrom || wholeFrom == repair.Refilling) {
-		unseen = span{l.seenBelow, l.config.KeepFrom(min(wholeFrom, l.config.Closed()))}
-		if isBounded(found) {
-			unseen = unseen.within(span{found.First, min(found.Last, lastSlot-1) + 1})
-		}
-	}
-	return spansOf(span{0, gone}, unseen)
-}
-
-// findSeen returns the slot before which each auction was over when this folder last stored a bid.
-func findSeen(disk *store.Store, closed auction.Slot) auction.Slot {
-	refs, _, _ := disk.Refs(0, closed+openSlots, 1) // or else it has seen none
-	if len(refs) == 0 {
-		return 0
-	}
-	return max(refs[0].Slot, 1) - 1
-}

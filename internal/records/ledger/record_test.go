@@ -329,7 +329,8 @@ func TestARefilledVoterVouchesForNoSlotThatItsHoldersHadDeleted(t *testing.T) {
 func TestSlotsThatExpiredSinceEveryBackupDoNotPassForEmpty(t *testing.T) {
 	n := newAging(t, 500)
 	for _, r := range n.relays {
-		r.seenBelow = 960
+		r.unseen.sinceUse = span{960, 1200}
+		require.NoError(t, r.Doubt())
 		require.NoError(t, r.config.Store.SetWholeFrom(1200))
 	}
 	n.reach(1200)

@@ -24,8 +24,9 @@ type recording struct {
 	earlier atomic.Pointer[earlier]
 	unsent  unsent
 	losses  losses
-	// firstSlot had not gone on sale when this run began. The folder had then seen the end of each slot before seenBelow.
-	firstSlot, seenBelow auction.Slot
+	unseen  unseen
+	// firstSlot had not gone on sale when this run began.
+	firstSlot auction.Slot
 	// settled and expirable are slots, before which no bid counts any more, and before which the book has each stored one.
 	settled, expirable atomic.Uint64
 	// behind is set until the book is seen to lack no older slot.
@@ -34,11 +35,11 @@ type recording struct {
 
 func (l *Ledger) openBook() error {
 	c, left := &l.config, new(earlier)
-	l.firstSlot, l.seenBelow, l.unsent.notes = c.Closed()+openSlots, findSeen(c.Store, c.Closed()), map[note]bool{}
+	l.firstSlot, l.unsent.notes = c.Closed()+openSlots, map[note]bool{}
 	l.behind.Store(true)
 	table := replicated.Config{
 		Name: "slots' records", Dir: c.Dir + bookSuffix, Self: c.Self, Roster: c.Roster, Peers: c.Peers, Group: c.Group,
-		Key: sheetKey, Merge: union, Index: indexSheet, Needless: l.book.hasExpired, Bulky: true, AwaitLull: c.AwaitLull, Logger: c.Logger,
+		Key: sheetKey, Merge: union, Index: l.book.index, Needless: l.book.hasExpired, Bulky: true, AwaitLull: c.AwaitLull, Logger: c.Logger,
 		Writable: func() bool { return c.Store.Writable() || c.Store.Space().Free > lastTraceRoom },
 		Options:  &pebble.Options{CacheSize: 8 << 20, MemTableSize: 4 << 20, MaxOpenFiles: 128},
 	}
@@ -47,6 +48,9 @@ func (l *Ledger) openBook() error {
 		// Were its new book taken for a lost one, an upgraded network would wait for every voter.
 		table.Like = l.delivered
 		left, err = l.findEarlier()
+	}
+	if err == nil {
+		err = l.openUnseen()
 	}
 	if err != nil {
 		return err
@@ -73,6 +77,11 @@ func (l *Ledger) keepRecords(ctx context.Context) {
 	loops.Go(func() { l.book.Run(ctx) })
 	loops.Go(func() { l.keepClosing(ctx, l.recent, recentTurn) })
 	loops.Go(func() { l.keepClosing(ctx, l.older, olderTurn) })
+	loops.Go(func() { l.keepProving(ctx) })
+	loops.Go(func() {
+		for l.announceDeletions(ctx) != nil && wait.For(ctx, closePoll/2) {
+		}
+	})
 	loops.Go(func() {
 		for range wait.Every(ctx, closePoll) {
 			l.config.AwaitLull(ctx)

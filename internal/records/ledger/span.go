@@ -62,3 +62,11 @@ func (set spans) gaps(bounds span) (gaps spans) {
 	}
 	return gaps.followedBy(bounds)
 }
+
+// without returns the slots of the set that another lacks.
+func (set spans) without(other spans) (left spans) {
+	for _, s := range set {
+		left = append(left, other.gaps(s)...)
+	}
+	return left
+}

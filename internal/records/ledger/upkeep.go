@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/payload/store"
 )
 
 const (
@@ -66,9 +65,9 @@ func (l *Ledger) file(ctx context.Context, closed spans) (more bool, _ error) {
 	return false, nil
 }
 
-// Pending is 1 while this voter's book lacks a slot that should have been closed by now, and otherwise 0.
+// Pending is 1 while this voter's book lacks a slot that should have been closed by now, or it cannot vouch for an open one yet.
 func (l *Ledger) Pending() int {
-	if l.behind.Load() && l.votes() {
+	if l.votes() && (l.behind.Load() || l.awaitsWord()) {
 		return 1
 	}
 	return 0
@@ -82,33 +81,6 @@ func (l *Ledger) Expirable(before auction.Slot) auction.Slot {
 		return before
 	}
 	return min(before, max(auction.Slot(l.expirable.Load()), disk.ExpiredBelow()))
-}
-
-// Retire must come before the bids before a slot are deleted. Any voter that is then refilled from this one knows what it has missed.
-func (l *Ledger) Retire(before auction.Slot) {
-	if err := l.noteDeleted(before); err != nil {
-		l.config.Logger.Debug("could not note a deletion yet", "before_slot", before, "error", err)
-	}
-}
-
-func (l *Ledger) noteDeleted(before auction.Slot) error {
-	held, err := l.book.marks()
-	if own := max(before, l.deletedHere()); err == nil && own > held.Deleted && l.votes() {
-		return l.book.Absorb([][]byte{marks{Deleted: own}.sheet().encode()})
-	}
-	return err
-}
-
-func (l *Ledger) deletedHere() auction.Slot {
-	disk := l.config.Store
-	return max(disk.ExpiredBelow(), auction.Slot(disk.Bookmark(store.Missed)), auction.Slot(disk.Bookmark(store.Lapsed)))
-}
-
-// marks adds what a full disk may have kept out of the book.
-func (l *Ledger) marks() (marks, error) {
-	m, err := l.book.marks()
-	m.Deleted = max(m.Deleted, l.deletedHere())
-	return m, err
 }
 
 // wish returns the slot before which this relay's settings keep no record.
@@ -128,7 +100,7 @@ func (l *Ledger) DeletedBelow() auction.Slot {
 
 // HasLapsed asks the voters whether a slot's bids may have expired. It fails if some must answer, and do not.
 func (l *Ledger) HasLapsed(ctx context.Context, slot auction.Slot) (bool, error) {
-	_, heard, err := l.ask(ctx, request{Query: Query{Kind: Received, Oldest: slot, Newest: slot}}, func(int) {})
+	heard, err := l.sound(ctx, spans{{slot, slot + 1}})
 	switch {
 	case err != nil:
 		return false, err
