@@ -56,7 +56,7 @@ func (c *changeOverCmd) Run(ctx context.Context) error {
 			return s, err
 		},
 		Buyers: func(ctx context.Context) ([]auction.Slot, error) {
-			return changeover.Buyers(ctx, settings.Listen, settings.TLSCert != "")
+			return changeover.Buyers(ctx, settings.Listen, settings.TLSCert != "", settings.Proxies())
 		},
 		Roster:         func() (*config.Roster, error) { return config.LoadRoster(settings.Roster) },
 		Note:           func(n policy.Note) error { return n.Save(settings.DataDir) },

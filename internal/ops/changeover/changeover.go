@@ -47,7 +47,7 @@ type Status struct {
 	Regions    []Region          `json:"regions"`
 	Peers      []Peer            `json:"peers"`
 	Terms      map[string]string `json:"terms"`
-	// stalled counts the slots in a row in which the relay was in step with no quorum.
+	// stalled counts the slots in a row in which the relay was in step with no quorum, or could sell nothing.
 	stalled int
 }
 
@@ -71,6 +71,8 @@ type Peer struct {
 	Terms map[string]string `json:"terms"`
 }
 
+func (p Peer) hasChangedOver() bool { return p.Voter && strings.Contains(p.Mismatch, "wire version") }
+
 // sells is false once the old relays have lost their quorum. Waiting would then only keep the new ones from theirs.
 // It is not enough that voters are up: one that has lost its disk waits for those that have changed over.
 func (s *Status) sells() bool {
@@ -93,7 +95,7 @@ func (s *Status) whyWait() error {
 	for _, r := range s.Regions {
 		missing := r.Voters - r.VotersUp
 		for _, p := range s.Peers {
-			if p.Region == r.Name && p.Voter && strings.Contains(p.Mismatch, "wire version") {
+			if p.Region == r.Name && p.hasChangedOver() {
 				missing--
 			}
 		}
@@ -131,22 +133,23 @@ var errNoCheckpoint = errors.New("this voter's checkpoint is not in /dev/shm her
 	"give the old container --ipc=host, and run this command with the new one's flags")
 
 // whyExposed fails if a header for the slot after this one could go undelivered, and waiting can prevent that.
-func (j *Job) whyExposed(ctx context.Context, slot auction.Slot, s *Status) error {
+func (j *Job) whyExposed(slot auction.Slot, s *Status, buyers []auction.Slot, unlisted error) error {
 	if !s.sells() {
 		return nil
+	} else if unlisted != nil {
+		return fmt.Errorf("the relay does not say which slots are on sale: %w", unlisted)
 	}
-	buyers, err := j.Buyers(ctx)
-	if err != nil {
-		return fmt.Errorf("the relay does not say which slots are on sale: %w", err)
-	}
-	// A slot beyond the last that is listed may only be unknown.
-	for free := slot + 1; len(buyers) > 0 && free < slices.Max(buyers); free++ {
+	// Duties cover this epoch and the next. If none of the next is listed, the relay may only have yet to hear of them.
+	epoch := j.Network.Epoch
+	for free := slot + 1; epoch(free) <= epoch(slot)+1; free++ {
 		if slices.Contains(buyers, free) {
 			continue
 		} else if free > slot+1 {
 			return fmt.Errorf("a header may be out for slot %d, and none can be for slot %d", slot+1, free)
+		} else if epoch(free) == epoch(slot) || slices.ContainsFunc(buyers, func(later auction.Slot) bool { return later > free }) {
+			return nil
 		}
-		return nil
+		break
 	}
 	if s.Voter && !j.SeesCheckpoint() {
 		return errNoCheckpoint
@@ -163,6 +166,9 @@ func (j *Job) Run(ctx context.Context) error {
 	file, err := j.Roster()
 	if err != nil {
 		return err
+	}
+	if _, err := j.Buyers(ctx); errors.Is(err, errUnreachable) {
+		return fmt.Errorf("%w\nRun this on the relay's own network, with the `listen` and `trusted_proxies` that it was started with", err)
 	}
 	slot := max(j.Slot, j.firstSlot(&s, lookAhead+rollCallTime(file)))
 	if j.Slot != 0 && slot != j.Slot {
@@ -183,10 +189,15 @@ func (j *Job) Run(ctx context.Context) error {
 		if s, err = j.look(ctx); err != nil {
 			return err
 		}
-		if !s.inMostRegions(func(r Region) bool { return r.Fresh }) {
+		asking, cancel := context.WithDeadline(ctx, j.moment(slot, &s)) // or a slow refusal would miss every moment
+		buyers, unlisted := j.Buyers(asking)
+		cancel()
+		// A table that needs a voter of the other release stays out of use, however fresh the auction's quorum is.
+		refuses := unlisted != nil && !errors.Is(unlisted, errUnreachable) && slices.ContainsFunc(s.Peers, Peer.hasChangedOver)
+		if refuses || !s.inMostRegions(func(r Region) bool { return r.Fresh }) {
 			s.stalled = stalled + 1
 		}
-		if err := cmp.Or(s.whyWait(), j.whyExposed(ctx, slot, &s), j.note(&s)); err != nil {
+		if err := cmp.Or(s.whyWait(), j.whyExposed(slot, &s, buyers, unlisted), j.note(&s)); err != nil {
 			fmt.Fprintf(j.Out, "Not after slot %d, since %v.\n", slot, err)
 		} else if moment := j.moment(slot, &s); wait.For(ctx, time.Until(moment)) && time.Since(moment) <= tolerance {
 			fmt.Fprintf(j.Out, "Restart %s on the new release now, so that it stops half way through slot %d.\n", s.Name, slot)

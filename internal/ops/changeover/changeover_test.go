@@ -6,10 +6,12 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/pires/go-proxyproto"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -39,7 +41,7 @@ func stopsAt(t *testing.T, slot auction.Slot, drain time.Duration, says func(sin
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		job := Job{
-			Network: &eth.Network{GenesisTime: began.Add(-100 * slotTime), SlotDuration: slotTime}, Slot: slot, Drain: drain, Out: io.Discard,
+			Network: &eth.Network{GenesisTime: began.Add(-100 * slotTime), SlotDuration: slotTime, SlotsPerEpoch: 4}, Slot: slot, Drain: drain, Out: io.Discard,
 			Fetch:  func(context.Context) (Status, error) { return says(time.Since(began)) },
 			Buyers: func(context.Context) ([]auction.Slot, error) { return nil, nil }, SeesCheckpoint: func() bool { return true },
 			Roster: func() (*config.Roster, error) { return &config.Roster{}, nil }, Note: func(policy.Note) error { return nil },
@@ -151,9 +153,17 @@ func TestOnlyARunningRelayOfAnEarlierReleaseIsRestarted(t *testing.T) {
 	require.ErrorContains(t, err, "start it on the old release")
 }
 
+func everySlot() (slots []auction.Slot) {
+	for slot := range auction.Slot(1000) {
+		slots = append(slots, slot)
+	}
+	return slots
+}
+
 func TestARelayStopsBeforeASlotThatNobodyCanBuy(t *testing.T) {
 	voter, follower, stranded := oldRelay(1, 1, 1), oldRelay(1, 1, 1), oldRelay(1, 0, 0)
 	voter.Voter, stranded.Voter = true, true
+	all := everySlot()
 	for name, c := range map[string]struct {
 		buyers   []auction.Slot
 		unlisted error
@@ -165,9 +175,13 @@ func TestARelayStopsBeforeASlotThatNobodyCanBuy(t *testing.T) {
 		"the first such":                {buyers: []auction.Slot{102, 103, 105, 107}, status: voter, after: 103},
 		"which needs no checkpoint":     {buyers: []auction.Slot{102, 103, 105}, unseen: true, status: voter, after: 103},
 		"at once, if it is the next":    {buyers: []auction.Slot{101, 103}, status: voter, after: 101},
-		"or if none is in sight":        {buyers: []auction.Slot{102, 103}, status: voter, after: 101},
-		"but then with a checkpoint":    {buyers: []auction.Slot{102, 103}, unseen: true, status: voter},
-		"which a follower lacks":        {buyers: []auction.Slot{102, 103}, unseen: true, status: follower, after: 101},
+		"after the last that is listed": {buyers: []auction.Slot{102}, unseen: true, status: voter, after: 102},
+		"in the next epoch":             {buyers: []auction.Slot{102, 103}, status: voter, after: 103},
+		"once its epoch has begun":      {buyers: []auction.Slot{102, 103}, unseen: true, status: voter, after: 104},
+		"with nobody registered":        {unseen: true, status: voter, after: 101},
+		"or if none is in sight":        {buyers: all, status: voter, after: 101},
+		"but then with a checkpoint":    {buyers: all, unseen: true, status: voter},
+		"which a follower lacks":        {buyers: all, unseen: true, status: follower, after: 101},
 		"not without the duties":        {unlisted: errors.New("503"), status: voter},
 		"unless the quorum has changed": {unlisted: errors.New("503"), unseen: true, status: stranded, after: 101},
 	} {
@@ -184,6 +198,30 @@ func TestARelayStopsBeforeASlotThatNobodyCanBuy(t *testing.T) {
 	}
 }
 
+// begun is a voter's status once one of the other two has changed over.
+func begun() Status {
+	s := oldRelay(1, 1, 0)
+	s.Voter, s.Peers = true, []Peer{{Region: "c", Voter: true, Mismatch: "the wire version is 8 there, and 7 here"}}
+	return s
+}
+
+// Voters with a damaged table are in step, but sell nothing until they hear from relays that have changed over.
+func TestAChangeOverThatHasBegunEndsThoughTheRelayGivesNoDuties(t *testing.T) {
+	at, err := stopsAt(t, 101, time.Second, func(time.Duration) (Status, error) { return begun(), nil }, func(j *Job) {
+		j.Buyers = func(context.Context) ([]auction.Slot, error) { return nil, errors.New("503") }
+	})
+	require.NoError(t, err)
+	require.Equal(t, 4*slotTime+slotTime/2, at)
+}
+
+func TestARelayWhosePublicPortIsOutOfReachIsRefusedAtOnce(t *testing.T) {
+	at, err := stopsAt(t, 5000, 0, func(time.Duration) (Status, error) { return begun(), nil }, func(j *Job) {
+		j.Buyers = func(context.Context) ([]auction.Slot, error) { return nil, errUnreachable }
+	})
+	require.ErrorIs(t, err, errUnreachable)
+	require.Zero(t, at)
+}
+
 // A voter that has lost its disk is up, but cannot vote until it hears from relays that have changed over.
 func TestARelayStopsThoughTheOldQuorumIsUpIfItStaysOutOfStep(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -195,11 +233,11 @@ func TestARelayStopsThoughTheOldQuorumIsUpIfItStaysOutOfStep(t *testing.T) {
 		"not now and then": {func(since time.Duration) bool { return since/slotTime%3 == 0 }, 0},
 	} {
 		at, err := stopsAt(t, 101, time.Second, func(since time.Duration) (Status, error) {
-			s := oldRelay(1, 1, 0)
-			s.Regions[1].Fresh, s.Peers = c.inStep(since), []Peer{{Region: "c", Voter: true, Mismatch: "the wire version is 8 there, and 7 here"}}
+			s := begun()
+			s.Regions[1].Fresh = c.inStep(since)
 			return s, nil
 		}, func(j *Job) {
-			j.Buyers = func(context.Context) ([]auction.Slot, error) { return nil, errors.New("503") }
+			j.Buyers, j.SeesCheckpoint = func(context.Context) ([]auction.Slot, error) { return everySlot(), nil }, func() bool { return false }
 		})
 		if c.after == 0 {
 			require.ErrorContains(t, err, "interrupted", name)
@@ -210,14 +248,21 @@ func TestARelayStopsThoughTheOldQuorumIsUpIfItStaysOutOfStep(t *testing.T) {
 	}
 }
 
-func TestBuyersAreReadWithOrWithoutTLS(t *testing.T) {
-	for secure, serve := range map[bool]func(http.Handler) *httptest.Server{false: httptest.NewServer, true: httptest.NewTLSServer} {
-		server := serve(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			_, _ = io.WriteString(w, `[{"slot":"7","entry":{}},{"slot":"9"}]`)
-		}))
-		slots, err := Buyers(t.Context(), server.Listener.Addr().String(), secure)
-		server.Close()
-		require.NoError(t, err)
-		require.Equal(t, []auction.Slot{7, 9}, slots)
+func TestBuyersAreReadWithOrWithoutTLSOrAProxy(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		for trusted, proxied := range map[string]bool{"127.0.0.0/8": true, "10.0.0.0/8": false} {
+			server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				_, _ = io.WriteString(w, `[{"slot":"7","entry":{}},{"slot":"9"}]`)
+			}))
+			if proxied {
+				server.Listener = &proxyproto.Listener{Listener: server.Listener, ConnPolicy: func(proxyproto.ConnPolicyOptions) (proxyproto.Policy, error) { return proxyproto.REQUIRE, nil }}
+			}
+			map[bool]func(){false: server.Start, true: server.StartTLS}[secure]()
+			proxies := []netip.Prefix{netip.MustParsePrefix(trusted)}
+			slots, err := Buyers(t.Context(), server.Listener.Addr().String(), secure, proxies)
+			server.Close()
+			require.NoError(t, err)
+			require.Equal(t, []auction.Slot{7, 9}, slots)
+		}
 	}
 }
