@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -39,6 +40,9 @@ var answersOf = flag.String("answers-of", "", "a released program, whose answers
 // releasedSlots is how far the recorded networks got.
 const releasedSlots = 12
 
+// backedUpIn is the slot in which their backups were made. Bids were acknowledged after that, which the releases left out of their lists.
+const backedUpIn = 10
+
 // Three voters start on what a release left, and must say all that v0.6.1 says there. It mended some of v0.6.0's answers.
 func TestTheDataOfReleasesOpensWhole(t *testing.T) {
 	sideBySide(t)
@@ -48,14 +52,18 @@ func TestTheDataOfReleasesOpensWhole(t *testing.T) {
 				t.Parallel()
 				n, file := startOnReleased(t, release, folder), fmt.Sprintf("testdata/released/%s-%s.json", release, folder)
 				if *answersOf != "" {
-					text, err := json.MarshalIndent(n.answers(t, usEast), "", " ")
+					text, err := json.MarshalIndent(n.answers(t, usEast, releasedSlots+1), "", " ")
 					require.NoError(t, err)
 					require.NoError(t, os.WriteFile(file, append(text, '\n'), 0o600))
 				}
 				var want any
 				require.NoError(t, json.Unmarshal(readFile(t, file), &want))
+				unproved := auction.Slot(releasedSlots + 1)
+				if folder == "backup" && *answersOf == "" {
+					unproved = backedUpIn
+				}
 				for relay := range n.Relays() {
-					assertSaysAll(t, n.Relays()[relay].Name, want, n.answers(t, relay))
+					assertSaysAll(t, n.Relays()[relay].Name, want, n.answers(t, relay, unproved))
 				}
 			})
 		}
@@ -153,7 +161,8 @@ func reseal(t *testing.T, data string) {
 }
 
 // answers returns what a relay says of the recorded slots, by question.
-func (n *network) answers(t *testing.T, relay int) map[string]any {
+// From one slot on it must refuse a slot's list, and the rows that it gives for each builder stand for that.
+func (n *network) answers(t *testing.T, relay int, unproved auction.Slot) map[string]any {
 	said := map[string]any{}
 	note := func(question string, a answer) any {
 		var body any
@@ -170,7 +179,13 @@ func (n *network) answers(t *testing.T, relay int) map[string]any {
 
 	require.NotEmpty(t, ask("bidtraces/proposer_payload_delivered"))
 	for slot := range auction.Slot(releasedSlots + 1) {
-		rows, _ := ask(fmt.Sprint("bidtraces/builder_blocks_received?slot=", slot)).([]any)
+		question := fmt.Sprint("bidtraces/builder_blocks_received?slot=", slot)
+		rows, _ := ask(question).([]any)
+		if slot >= unproved {
+			require.Equal(t, "status 410", said[question], question)
+			rows = rowsIn(t, slot, ask)
+			said[question] = rows
+		}
 		for _, row := range rows {
 			trace := row.(map[string]any)
 			said[fmt.Sprint("SHA-256 of the saved bid ", trace["block_hash"])] = n.digestOfSaved(t, relay, slot, trace)
@@ -185,6 +200,20 @@ func (n *network) answers(t *testing.T, relay int) map[string]any {
 	s := n.awaitStatus(t, relay, isSettled)
 	said["roster"], said["the stake's missed slot"] = s.Roster.Fingerprint.String(), fmt.Sprint(s.Stake.Missed)
 	return said
+}
+
+// rowsIn returns a slot's rows from each builder's list, in the order of the slot's own.
+func rowsIn(t *testing.T, slot auction.Slot, ask func(path string) any) []any {
+	var rows []any
+	for builder := range 2 {
+		answer := ask(fmt.Sprint("bidtraces/builder_blocks_received?builder_pubkey=", ethtest.Builder(builder).Public()))
+		listed, isList := answer.([]any)
+		require.True(t, isList, answer)
+		rows = append(rows, slices.DeleteFunc(listed, func(row any) bool { return row.(map[string]any)["slot"] != fmt.Sprint(slot) })...)
+	}
+	value := func(row any) string { return fmt.Sprintf("%080s", row.(map[string]any)["value"]) }
+	slices.SortFunc(rows, func(a, b any) int { return strings.Compare(value(b), value(a)) })
+	return rows
 }
 
 func (n *network) digestOfSaved(t *testing.T, relay int, slot auction.Slot, trace map[string]any) string {

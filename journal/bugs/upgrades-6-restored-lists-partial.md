@@ -14,3 +14,5 @@ The same rule covers a wiped quorum, `recover --without`, a snapshot that peers 
 **What is left.** A network that loses every disk before its first roster's `found_by` cannot tell that from its founding (K15), and lists the lost slots as empty.
 
 **Tests.** `TestNoSlotSinceAQuorumsBackupsIsListedInPart` failed before, in 5 of its 6 seeds. `TestSlotsThatAQuorumHasNotSeenStayUnproved`, `TestVotersThatAreRestoredInTurnVouchForEachOther` and `TestSlotsThatOnlyAVoterWhoIsGoneHasSeenAreGivenUp` cover the rules.
+
+`TestTheDataOfReleasesOpensWhole` had demanded the bug: its backups were made in slot 10, and it wanted the releases' short lists of the slots from there on. It now demands 410 for those, and the same rows and bids by builder.

@@ -141,17 +141,15 @@ func (j *Job) whyExposed(slot auction.Slot, s *Status, buyers []auction.Slot, un
 	}
 	// Duties cover this epoch and the next. If none of the next is listed, the relay may only have yet to hear of them.
 	epoch := j.Network.Epoch
-	for free := slot + 1; epoch(free) <= epoch(slot)+1; free++ {
-		if slices.Contains(buyers, free) {
-			continue
-		} else if free > slot+1 {
-			return fmt.Errorf("a header may be out for slot %d, and none can be for slot %d", slot+1, free)
-		} else if epoch(free) == epoch(slot) || slices.ContainsFunc(buyers, func(later auction.Slot) bool { return later > free }) {
-			return nil
-		}
-		break
+	free := slot + 1
+	for slices.Contains(buyers, free) {
+		free++
 	}
-	if s.Voter && !j.SeesCheckpoint() {
+	switch {
+	case free > slot+1 && epoch(free) <= epoch(slot)+1:
+		return fmt.Errorf("a header may be out for slot %d, and none can be for slot %d", slot+1, free)
+	case free == slot+1 && (epoch(free) == epoch(slot) || slices.ContainsFunc(buyers, func(later auction.Slot) bool { return later > free })):
+	case s.Voter && !j.SeesCheckpoint():
 		return errNoCheckpoint
 	}
 	return nil

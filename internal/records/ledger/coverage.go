@@ -49,8 +49,6 @@ func (l *Ledger) holdingAsVoter() holding {
 	}
 }
 
-func (h *holding) isPartial(slot auction.Slot) bool { return slot < h.PartialBelow || h.Lost.has(slot) }
-
 // coverage says of which slots some voters' answers have every acknowledged bid. It has no clock, lock or I/O.
 type coverage struct {
 	view  replicated.View
@@ -127,10 +125,7 @@ func (c *coverage) meetsHolders(slot auction.Slot) bool {
 	members := c.rosterOf(slot)
 	silent := func(id roster.RelayID) bool { return !c.answered(id) || c.heard[id].Unread.has(slot) }
 	lost := func(id roster.RelayID) bool { return c.heard[id].Lost.has(slot) }
-	whole := func(id roster.RelayID) bool {
-		h := c.heard[id]
-		return !silent(id) && !lost(id) && (c.hasTwoRosters() && (!h.Undrained || slot >= c.view.From) || !h.isPartial(slot))
-	}
+	whole := func(id roster.RelayID) bool { return c.answered(id) && !c.mayMend(id, slot) }
 	// The voters that stay in a change have a copy of every bid between them, until one loses its disk.
 	wiped := func(id roster.RelayID) bool { return lost(id) || c.heard[id].Refilled }
 	leaverNeeded := c.any(func(h holding) bool {
@@ -172,7 +167,8 @@ func (c *coverage) proof(slot auction.Slot) error {
 // mayMend is true of a voter that may yet vouch, once it has been repaired or asked again.
 func (c *coverage) mayMend(id roster.RelayID, slot auction.Slot) bool {
 	h := c.heard[id]
-	return h.isPartial(slot) || h.Unread.has(slot)
+	hasOwnRosters := c.hasTwoRosters() && (!h.Undrained || slot >= c.view.From)
+	return h.Unread.has(slot) || h.Lost.has(slot) || slot < h.PartialBelow && !hasOwnRosters
 }
 
 // parts cuts some slots wherever the verdict may change.

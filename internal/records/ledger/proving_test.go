@@ -155,3 +155,11 @@ func TestSlotsThatOnlyAVoterWhoIsGoneHasSeenAreGivenUp(t *testing.T) {
 	n.record()
 	n.requireRefused(auction.Expired, inSlot(950))
 }
+
+func TestARestoredVoterHoldsUpNoListWhileTheRosterChanges(t *testing.T) {
+	n := aging{newNetwork(t), t, 0}
+	n.bid(5, 0, 10, 1, 2)
+	n.relays[0].unseen.add(span{0, 7})
+	n.changeTo(false)
+	require.Equal(t, []int64{10}, n.find(Received, unfiltered))
+}
