@@ -146,8 +146,10 @@ func (k *Keeper) backsLater(p auction.Pledge) bool {
 }
 
 func hasPledge(a *window.Auction, builder auction.PublicKey) bool {
-	top := a.Lanes().Of(builder).Top() // it is all that a restart is sure to bring back
-	return top != nil && top.Pledged || slices.ContainsFunc(a.Records, func(r *window.Record) bool { return r.Bid.Pledged && r.Bid.Rank.Builder == builder })
+	// A lane's top is all that a restart is sure to bring back.
+	isPledged := func(top *auction.Bid) bool { return top != nil && top.Pledged }
+	firm := &auction.Bid{Rank: auction.Rank{Builder: builder}}
+	return isPledged(a.Lanes().Of(builder).Top()) || isPledged(a.Lanes().For(firm).Top()) || slices.ContainsFunc(a.Records, func(r *window.Record) bool { return r.Bid.Pledged && r.Bid.Rank.Builder == builder })
 }
 
 // Tick withdraws the pledges that have had no verdict in time, and settles liens.

@@ -82,11 +82,11 @@ func (g *Gossip) mergeLooseCut(m *message.Stored) {
 
 func (g *Gossip) mergeCut(step register.Step) (changed bool) {
 	cut := step.Bid
-	before := g.window.Unpledged(cut.Key).Of(cut.Rank.Builder)
+	before := g.window.Unpledged(cut.Key).For(cut)
 	if !cut.IsCut() || !g.mergeInLane(step) {
 		return false
 	}
-	if !cut.IsCeiling() || before != g.window.Unpledged(cut.Key).Of(cut.Rank.Builder) { // most ceilings end nothing
+	if !cut.IsCeiling() || cut.IsFailure() || before != g.window.Unpledged(cut.Key).For(cut) { // most ceilings end nothing
 		g.host.WakeAt(g.host.Now) // the leader may fall, and a runner-up be wanted
 	}
 	return true

@@ -228,7 +228,7 @@ func (s *Server) mayWinOnlyLater(a *window.Auction, bid, last *auction.Bid) bool
 func dateOf(a *window.Auction, leader *auction.Bid) time.Duration {
 	held := &a.Register
 	if leader.Replaceable() {
-		held = a.Lanes().Of(leader.Rank.Builder)
+		held = a.Lanes().For(leader)
 	}
 	at, _ := held.Reaches(leader)
 	return at

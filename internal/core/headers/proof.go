@@ -96,7 +96,7 @@ func (v view) stored(echoed *auction.Bid) *auction.Bid {
 	}
 	steps := v.register.Steps()
 	if echoed.Replaceable() {
-		steps = v.lanes.Of(echoed.Rank.Builder).Steps()
+		steps = v.lanes.For(echoed).Steps()
 	}
 	if at := slices.IndexFunc(steps, func(s register.Step) bool { return register.Compare(s.Bid, echoed) == 0 }); at >= 0 {
 		return steps[at].Bid

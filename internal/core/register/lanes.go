@@ -17,20 +17,46 @@ import (
 //
 // A trace names no attributes, so the auctions on one parent share their lanes. A value of Lanes never changes.
 type Lanes struct {
-	// live are in order of builder. One of them hides its builder's resting lane.
+	// live are in order of owner. One of them hides its owner's resting lane.
 	live    []*Register
 	resting *resting
+	// firmApart gives a builder's firm pledges a lane of their own. Otherwise any step with a sequence hides them.
+	firmApart bool
+}
+
+// NewLanes returns empty ones. Relays that share steps must agree on firmApart.
+func NewLanes(firmApart bool) Lanes { return Lanes{firmApart: firmApart} }
+
+// ownerOf names a step's lane. That of a builder's firm pledges goes by a key that nobody can sign with.
+func (ls Lanes) ownerOf(step *auction.Bid) auction.PublicKey {
+	owner := step.Rank.Builder
+	if ls.firmApart && step.Sequence == 0 {
+		owner[len(owner)-1] ^= 0x80
+	}
+	return owner
+}
+
+// For returns the lane that a bid or cut belongs in, which may be empty. It must not be changed.
+func (ls Lanes) For(step *auction.Bid) *Register { return ls.Of(ls.ownerOf(step)) }
+
+// AllOf returns the steps of all of a builder's lanes.
+func (ls Lanes) AllOf(builder auction.PublicKey) []Step {
+	steps := ls.Of(builder).steps
+	if ls.firmApart {
+		return slices.Concat(steps, ls.For(&auction.Bid{Rank: auction.Rank{Builder: builder}}).steps)
+	}
+	return slices.Clip(steps)
 }
 
 func search(lanes []*Register, builder *auction.PublicKey) (at int, found bool) {
 	return slices.BinarySearchFunc(lanes, builder, func(lane *Register, builder *auction.PublicKey) int {
-		return bytes.Compare(lane.Top().Rank.Builder[:], builder[:])
+		return bytes.Compare(lane.owner[:], builder[:])
 	})
 }
 
 var noLane Register
 
-// Of returns a builder's lane, which may be empty. It must not be changed.
+// Of returns the lane of a builder's replaceable bids, which may be empty. It must not be changed.
 func (ls Lanes) Of(builder auction.PublicKey) *Register {
 	if at, found := search(ls.live, &builder); found {
 		return ls.live[at]
@@ -43,7 +69,7 @@ func (ls Lanes) Live() []*Register { return ls.live }
 
 // Since returns the lanes as if just those were live that have changed since a monotonic time.
 func (ls Lanes) Since(at time.Duration) Lanes {
-	changed := Lanes{resting: ls.resting}
+	changed := Lanes{resting: ls.resting, firmApart: ls.firmApart}
 	for _, lane := range ls.live {
 		if lane.changedAt >= at {
 			changed.live = append(changed.live, lane)
@@ -58,7 +84,7 @@ func (ls Lanes) Any() bool { return len(ls.live) > 0 || ls.AnyRests() }
 // AnyRests reports whether a lane rests, or once did.
 func (ls Lanes) AnyRests() bool { return ls.resting != nil }
 
-// Without returns the lanes with none of a builder's bids.
+// Without returns the lanes with none of a builder's replaceable bids.
 func (ls Lanes) Without(builder auction.PublicKey) Lanes {
 	if at, found := search(ls.live, &builder); found {
 		ls.live = slices.Concat(ls.live[:at], ls.live[at+1:])
@@ -68,15 +94,15 @@ func (ls Lanes) Without(builder auction.PublicKey) Lanes {
 
 func (ls Lanes) with(lane *Register) Lanes {
 	if !lane.rests() {
-		return Lanes{inPlace(ls.live, lane), ls.resting}
+		return Lanes{inPlace(ls.live, lane), ls.resting, ls.firmApart}
 	}
-	return Lanes{ls.Without(lane.Top().Rank.Builder).live, ls.resting.with(lane)}
+	return Lanes{ls.Without(lane.owner).live, ls.resting.with(lane), ls.firmApart}
 }
 
 // Merge returns the lanes with a step added, and whether that changed them.
 func (ls Lanes) Merge(step Step) (_ Lanes, changed bool) {
-	lane := ls.Of(step.Bid.Rank.Builder).Clone()
-	changed = lane.Merge(step)
+	lane := ls.For(step.Bid).Clone()
+	lane.owner, changed = ls.ownerOf(step.Bid), lane.Merge(step)
 	// A cut that a ceiling makes is due when that was, which may be before the later steps that came ahead of it.
 	if step.Bid.IsCut() && !slices.ContainsFunc(lane.tops, func(s Step) bool { return compare(s, step) >= 0 && s.Deadline <= step.Deadline }) {
 		lane.tops, changed = append(lane.tops, step), true
@@ -121,7 +147,7 @@ func (ls Lanes) NextChange(asOf, now time.Duration) (wait time.Duration, pending
 
 // Replaced reports whether a step that replaces a bid is past its deadline.
 func (ls Lanes) Replaced(bid *auction.Bid, now time.Duration) bool {
-	return slices.ContainsFunc(ls.Of(bid.Rank.Builder).tops, func(s Step) bool { return s.Bid.CompareInLane(bid) > 0 && s.Deadline <= now })
+	return slices.ContainsFunc(ls.For(bid).tops, func(s Step) bool { return s.Bid.CompareInLane(bid) > 0 && s.Deadline <= now })
 }
 
 // Outdate reports whether a builder's latest bid in an auction has passed, beats the given one and is past its deadline.
@@ -152,8 +178,9 @@ func fold(long []byte) (short [8]byte) {
 	return short
 }
 
-func nameOf(s Step) LaneName {
-	name := LaneName{Builder: fold(s.Bid.Rank.Builder[:]), ID: fold(s.Bid.ID[:]), Sequence: s.Bid.Sequence, Pledged: s.Bid.Pledged, VisibleAt: s.VisibleAt}
+func nameOf(lane *Register) LaneName {
+	s := lane.steps[len(lane.steps)-1]
+	name := LaneName{Builder: fold(lane.owner[:]), ID: fold(s.Bid.ID[:]), Sequence: s.Bid.Sequence, Pledged: s.Bid.Pledged, VisibleAt: s.VisibleAt}
 	if name.Pledged {
 		name.Value = &s.Bid.Rank.Value
 	}
@@ -164,7 +191,7 @@ func nameOf(s Step) LaneName {
 func (ls Lanes) Summarize() []LaneName {
 	names := make([]LaneName, len(ls.live))
 	for i, lane := range ls.live {
-		names[i] = nameOf(lane.steps[len(lane.steps)-1])
+		names[i] = nameOf(lane)
 	}
 	return names
 }
@@ -172,10 +199,9 @@ func (ls Lanes) Summarize() []LaneName {
 // SummarizeUnder describes the lanes as far as they are behind the live ones of others.
 func (ls Lanes) SummarizeUnder(others Lanes) (names []LaneName) {
 	for _, other := range others.live {
-		top := other.Top()
-		if steps := ls.Of(top.Rank.Builder).steps; len(steps) == 0 {
-			names = append(names, LaneName{Builder: fold(top.Rank.Builder[:])})
-		} else if own := steps[len(steps)-1]; top.CompareInLane(own.Bid) > 0 {
+		if own := ls.Of(other.owner); own.Top() == nil {
+			names = append(names, LaneName{Builder: fold(other.owner[:])})
+		} else if other.Top().CompareInLane(own.Top()) > 0 {
 			names = append(names, nameOf(own))
 		}
 	}
@@ -202,7 +228,7 @@ func Digest(all ...Lanes) (digest auction.Hash) {
 func (ls Lanes) MissingFrom(tops []LaneName, depth Depth) (missing []Step) {
 	for _, lane := range ls.live {
 		var theirs LaneName
-		builder := fold(lane.Top().Rank.Builder[:])
+		builder := fold(lane.owner[:])
 		if at := slices.IndexFunc(tops, func(top LaneName) bool { return top.Builder == builder }); at >= 0 {
 			theirs = tops[at]
 		}

@@ -81,6 +81,8 @@ type Register struct {
 	// batched is the latest of a lane's cuts that came in a batch.
 	batched   *auction.Bid
 	changedAt time.Duration
+	// owner names a lane.
+	owner auction.PublicKey
 }
 
 // Merge adds a step and reports whether that changed what will be served.
@@ -194,7 +196,7 @@ func (r *Register) NextChange(asOf, now time.Duration) (wait time.Duration, pend
 
 // Clone returns a copy that shares nothing that changes.
 func (r *Register) Clone() Register {
-	return Register{steps: slices.Clone(r.steps), floored: r.floored, tops: slices.Clip(r.tops), batched: r.batched, changedAt: r.changedAt}
+	return Register{steps: slices.Clone(r.steps), floored: r.floored, tops: slices.Clip(r.tops), batched: r.batched, changedAt: r.changedAt, owner: r.owner}
 }
 
 // Steps returns the staircase, lowest first. It is valid until the next change.

@@ -38,7 +38,7 @@ func (t *resting) find(builder *auction.PublicKey) *Register {
 }
 
 func (t *resting) with(lane *Register) *resting {
-	branch, leaf := pathOf(&lane.Top().Rank.Builder)
+	branch, leaf := pathOf(&lane.owner)
 	table, leaves := new(resting), new([fanOut][]*Register)
 	if t != nil {
 		*table = *t
@@ -52,7 +52,7 @@ func (t *resting) with(lane *Register) *resting {
 
 // inPlace returns a copy of some lanes, with one in its builder's place.
 func inPlace(lanes []*Register, lane *Register) []*Register {
-	at, found := search(lanes, &lane.Top().Rank.Builder)
+	at, found := search(lanes, &lane.owner)
 	if found {
 		return slices.Concat(lanes[:at], []*Register{lane}, lanes[at+1:])
 	}

@@ -108,7 +108,7 @@ func (o outlook) isSettled(bid *auction.Bid, moment message.Milli) bool {
 	reaches := func(bid *auction.Bid) bool {
 		r := o.firm
 		if bid.Replaceable() {
-			r = o.lanes.Of(bid.Rank.Builder)
+			r = o.lanes.For(bid)
 		}
 		at, found := r.Reaches(bid)
 		return found && at <= moment.Time()

@@ -90,6 +90,6 @@ func (p *Parent) isSpent(cut message.Cut, horizon time.Duration) bool {
 	if step.IsCeiling() {
 		return !p.ceilings[cut.Builder].Has(step)
 	}
-	at, passed := p.Unpledged.Of(cut.Builder).Passes(step)
+	at, passed := p.Unpledged.For(step).Passes(step)
 	return passed && at <= horizon
 }

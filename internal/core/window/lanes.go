@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 )
 
@@ -45,7 +46,7 @@ func (p *Parent) Merge(step register.Step) (changed bool) {
 	var cuts []register.Step
 	if builder := step.Bid.Rank.Builder; step.Bid.IsCeiling() {
 		p.ceilings[builder], changed = p.ceilings[builder].Merge(step)
-		for _, held := range slices.Concat(p.Lanes.Of(builder).Steps(), p.Unpledged.Of(builder).Steps()) {
+		for _, held := range slices.Concat(p.Lanes.AllOf(builder), p.Unpledged.AllOf(builder)) {
 			cuts = append(cuts, p.ceilings[builder].Cuts(held)...)
 		}
 	} else {
@@ -83,7 +84,7 @@ func (p *Parent) ReplacedAt(bid *auction.Bid) time.Duration {
 func (p *Parent) mergeStep(step register.Step) (changed bool) {
 	p.Remember(step)
 	if p.Lanes, changed = p.Lanes.Merge(step); changed {
-		host.Assert(p.Lanes.Of(step.Bid.Rank.Builder).IsStaircase(), "each step of a lane is newer than the last, and visible later")
+		host.Assert(p.Lanes.For(step.Bid).IsStaircase(), "each step of a lane is newer than the last, and visible later")
 	}
 	if step.Bid.Pledged && !step.Bid.IsCut() {
 		return changed
@@ -119,7 +120,8 @@ func (w *Window) Parents() []*Parent { return w.parents }
 func (w *Window) Parent(key auction.Key) *Parent {
 	p := w.findParent(key)
 	if p == nil {
-		p = &Parent{Key: key.Bare(), ceilings: map[auction.PublicKey]register.Ceilings{}, nextSweep: w.host.Now}
+		none := register.NewLanes(w.host.Level >= level.Facts)
+		p = &Parent{Key: key.Bare(), Lanes: none, Unpledged: none, ceilings: map[auction.PublicKey]register.Ceilings{}, nextSweep: w.host.Now}
 		w.parents = append(w.parents, p)
 	}
 	return p
@@ -166,7 +168,7 @@ func (a *Auction) RegisterOf(bid *auction.Bid) *register.Register {
 	case !bid.Replaceable():
 		return &a.Register
 	case bid.Pledged:
-		return a.Lanes().Of(bid.Rank.Builder)
+		return a.Lanes().For(bid)
 	}
 	return a.parent.Unpledged.Of(bid.Rank.Builder)
 }

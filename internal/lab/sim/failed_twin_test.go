@@ -73,3 +73,28 @@ func TestAFailedBidIsNotPledgedWhenItIsSentAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAFirmBidIsPledgedAfterAReplaceableOne(t *testing.T) {
+	t.Parallel()
+	for name, flaw := range map[string]*auction.Refusal{"it passes": nil, "it fails": reverts} {
+		t.Run(name, func(t *testing.T) {
+			tellOfCollateral(t, func(s story) {
+				key := s.open(1)
+				first := s.sequence(s.newBid(key, 10, secured))
+				s.offer(first, s.follower(euWest))
+				s.runFor(600 * ms)
+				firm := s.pledge(key, 100, flaw, s.follower(usEast))
+				s.runFor(staleLimit)
+				for region := range s.roster.Regions() {
+					if served := s.header(s.follower(region), key); s.ledger.find(served.Bid) != firm {
+						s.violate(Available, "a firm bid within collateral was not pledged, and %v was served", s.outcome(served))
+					}
+				}
+				if s.runWhile(func() bool { return !firm.acked() && firm.refusal == nil }); flaw != nil {
+					firm = first
+				}
+				s.settleOn(key, firm)
+			})
+		})
+	}
+}

@@ -31,6 +31,7 @@ var collateralMutants = []mutant{
 	{"a failure ends a pledge of any sequence", Withdrawn, "lanes/failures.go", "k.Level < level.Facts", "k.Level <= level.Newest"},
 	{"a failure outlasts its builder's later bids", Withdrawn, "register/ceilings.go", "if c.Bid.IsFailure() {", "if false {"},
 	{"a failure is withdrawn though no collateral is known", Withdrawn, "node/collateral.go", " || n.collateral.Precaution(bid, listed)", ""},
+	{"firm pledges have a lane of their own", Available, "window/lanes.go", "w.host.Level >= level.Facts", "w.host.Level > level.Newest"},
 	{"a pledge with no verdict is withdrawn", Withdrawn, "collateral/collateral.go", "k.withdrawOverdue()", ""},
 	{"a pledge's cut spares the bid that has passed", Stands, "lanes/cuts.go", "cut.Sequence, cut.Pledged = bid.Sequence, true", ""},
 }
