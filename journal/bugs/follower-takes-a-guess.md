@@ -6,6 +6,6 @@
 
 **Fix.** A follower passes over an unsettled voter's time for a second after it last had a settled one. It cannot do so for ever, since voters in a lasting tie never settle. The tester's seed gave 4 false refusals before the fix and none after, in one run each.
 
-**Left.** A follower that starts beside such a voter has nothing better to go by. [The conditions](../../docs/dev/conditions.md#p4) allow for that second.
+**A follower that started beside such a voter** still took its guess (U15). It now keeps its own clock for its first second too, unless it hears a settled time. `TestAFollowerThatStartsBesideAWrongClockKeepsItsOwn` shows that. A follower that has been removed, and so hears nobody, still keeps a wrong clock of its own.
 
 **Test.** `TestAFollowerTakesNoWrongClockFromAVoterThatHasJustStarted`, and a mutant.

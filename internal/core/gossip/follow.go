@@ -33,7 +33,7 @@ type follower struct {
 	standIn  source
 	nextPoll time.Duration
 	searches int
-	// settledAt is when a voter last gave it a time that was more than a guess.
+	// settledAt is when a voter last gave it a time that was more than a guess, or else when it started.
 	settledAt time.Duration
 }
 
@@ -47,7 +47,7 @@ type source struct {
 
 func newFollower(g *Gossip) *follower {
 	h := g.host
-	f := &follower{Gossip: g, nextPoll: h.Now, settledAt: freshness.Never, standIn: source{freshAt: freshness.Never}}
+	f := &follower{Gossip: g, nextPoll: h.Now, settledAt: h.Now, standIn: source{freshAt: freshness.Never}}
 	for _, id := range peers.Sources(h.Roster, h.Self) {
 		f.sources = append(f.sources, source{id: id, heardAt: h.Now, freshAt: h.Now, pulledAt: freshness.Never})
 	}

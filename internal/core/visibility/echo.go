@@ -16,7 +16,7 @@ import (
 // more of their words. If the ones that it needs are dead, it refuses. So a word stops short of a bid that may yet be backed.
 
 // hush is how long peers may hold a word that they have taken. A voter that has lost track of its own says nothing
-// for that long, so it contradicts none, however far out its clock was or is.
+// for that long, nor later about that time. So it contradicts none, unless its clock was further out than memory and its last word came late.
 const hush = maxLead + memory
 
 // outlook is an auction as it will be once its backed bids are stored.
@@ -38,7 +38,7 @@ func (t *Table) Speak() {
 		t.spoken = min(t.spoken, t.now()+hush)
 	}
 	if t.spoken == never {
-		t.spoken = t.after(t.startedAt + maxLead*time.Millisecond - h.Now)
+		t.spoken = t.after(t.startedAt + hush*time.Millisecond - h.Now)
 	}
 	until := t.after(t.reach()) + 1
 	if until <= t.spoken {

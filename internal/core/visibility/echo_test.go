@@ -173,3 +173,13 @@ func TestAVoterWhoseClockFallsBehindSpeaksForNoMomentTwice(t *testing.T) {
 		}
 	}
 }
+
+// Its last word may still be on its way, so peers need not have dropped it.
+func TestARestartedVoterAllowsForAClockThatWasFast(t *testing.T) {
+	const fastBy = 250
+	last := newRelayAfar(time.Second).speaks() + fastBy
+	r := newRelay()
+	r.startedAt = r.host.Now
+	told := r.at(start + hush).Tell(agreement.Everyone)
+	assert.GreaterOrEqual(t, told.At+told.Spans[0].Since, last)
+}

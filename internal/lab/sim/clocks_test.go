@@ -63,3 +63,23 @@ func TestAFollowerTakesNoWrongClockFromAVoterThatHasJustStarted(t *testing.T) {
 		}
 	})
 }
+
+func TestAFollowerThatStartsBesideAWrongClockKeepsItsOwn(t *testing.T) {
+	sh := storyShape()
+	for i := range sh.regions {
+		sh.regions[i].voters = 1
+	}
+	tellOn(t, sh, func(s story) {
+		voter, follower := s.voters(tokyo)[0], s.follower(tokyo)
+		s.stepClock(voter, 2*time.Second, time.Hour)
+		s.runFor(clockMemory)
+		s.stop(voter, crash, ms)
+		s.stop(follower, crash, 2*ms)
+		s.runWhile(func() bool { return !follower.up() })
+		for end := s.now + 2*time.Second; s.now < end; s.runFor(10 * ms) {
+			if out := follower.process.node.Status(follower.clocks()).ClockAhead.Abs(); out > 100*ms {
+				s.violate(RightTime, "the follower's network time is %v out, though only one clock is wrong", out)
+			}
+		}
+	})
+}
