@@ -203,7 +203,7 @@ func (r *Relay) loops() []func(context.Context) {
 		},
 		r.keepBooks, r.watchBuilderKeys, r.watchPQKey, r.leases.Run, r.prepareLeaves,
 		func(ctx context.Context) { r.rules.Run(ctx, r.log) },
-		func(ctx context.Context) { r.onChain.Watch(ctx, r.beacon.Builder, r.log) },
+		func(ctx context.Context) { r.onChain.Watch(ctx, r.treasury.OrPeers(r.beacon.Builder), r.log) },
 		func(ctx context.Context) { r.treasury.Remember(ctx, r.beacon.Builder) },
 		func(ctx context.Context) { r.simulators.Run(ctx, r.network) },
 	}

@@ -116,6 +116,7 @@ func (au *audit) isOf(policy *config.Policy) bool {
 func NewAccounts(id *Identity, chain Chain, books Books, self roster.RelayID, peers rpc.Peers, log *slog.Logger) *Accounts {
 	a := &Accounts{id: id, chain: chain, books: books, self: self, peers: peers, log: log, audits: map[auction.Key]*audit{}, blocks: map[auction.Hash]beacon.BidBlock{}}
 	a.verdicts.blocks = map[auction.Hash]verdict{}
+	askEntry.Handle(peers, a.answerEntry)
 	askForetold.Handle(peers, a.answerForetold)
 	askAccount.Handle(peers, func(_ context.Context, _ roster.RelayID, asked subject) (reading, error) {
 		for _, found := range a.find(func(au *audit) bool { return au.subject() == asked && au.account != nil }) {
@@ -192,12 +193,15 @@ func (a *Accounts) Follow(served func(auction.Key) bool) {
 	}
 }
 
-// obtain asks the relay's own nodes, and then some voters.
-func (a *Accounts) obtain(ctx context.Context, of subject) (reading, error) {
+func (a *Accounts) selfAndSomeVoters() []roster.RelayID {
 	voters := slices.DeleteFunc(slices.Clone(a.books.Roster().AllVoters()), func(id roster.RelayID) bool { return id == a.self })
 	rand.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
-	asked := append([]roster.RelayID{a.self}, voters[:min(len(voters), peersAsked)]...)
-	return hedge.First(ctx, asked, askPeersAfter, func(ctx context.Context, id roster.RelayID) (reading, error) {
+	return append([]roster.RelayID{a.self}, voters[:min(len(voters), peersAsked)]...)
+}
+
+// obtain asks the relay's own nodes, and then some voters.
+func (a *Accounts) obtain(ctx context.Context, of subject) (reading, error) {
+	return hedge.First(ctx, a.selfAndSomeVoters(), askPeersAfter, func(ctx context.Context, id roster.RelayID) (reading, error) {
 		if id == a.self {
 			return a.read(ctx, of)
 		}

@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	errNoIndex  = errors.New("no beacon node has given the builder's index yet, and the roster has no on_chain_builder.index")
+	errNoIndex  = errors.New("no beacon node has given the builder's index yet, and no on_chain_builder.index in the roster stands for this slot")
 	errUnlisted = errors.New("no beacon node has shown that the builder's key is the post-quantum one that this relay holds")
 )
 
@@ -80,7 +80,7 @@ func (id *Identity) Builder(slot auction.Slot) (eth.OnChainBuilder, error) {
 		builder.Index = entry.Index
 	case entry != nil:
 		return builder, fmt.Errorf("the chain has builder %s as %s, not active", builder.Key.Public(), entry.Status)
-	case policy.OnChainBuilder.Index != nil:
+	case policy.OnChainBuilder.Index != nil && id.isAtTheFork(slot):
 		builder.Index = *policy.OnChainBuilder.Index
 	default:
 		return builder, errNoIndex
@@ -100,7 +100,7 @@ func (id *Identity) checkOwner(slot auction.Slot) error {
 
 // Watch keeps asking the chain, since a builder can exit and its index go to another.
 func (id *Identity) Watch(ctx context.Context, lookUp func(context.Context, auction.PublicKey) (beacon.Builder, error), log *slog.Logger) {
-	for ok := true; ok; ok = wait.For(ctx, id.Network.SlotDuration/4) {
+	for ok := true; ok; ok = wait.For(ctx, id.watchBeat()) {
 		now := id.Network.SlotAt(time.Now())
 		var last config.PublicKey
 		for _, slot := range []auction.Slot{now, now + watchAhead} {

@@ -66,6 +66,10 @@ func TestARelayWithOnlyTheNextBuildersKeyIsReadyForItsFirstAuction(t *testing.T)
 	id.Policy = func(slot auction.Slot) (*config.Policy, bool) {
 		return map[bool]*config.Policy{true: first, false: next}[slot < 10], true
 	}
+	id.Network.GenesisTime = time.Now().Add(-8 * id.Network.SlotDuration)
+	lookOnce(t, id, func(context.Context, auction.PublicKey) (beacon.Builder, error) {
+		return beacon.Builder{Index: 4, Status: beacon.Active}, nil
+	})
 	require.Error(t, id.WhyNotReady(8))
 	require.NoError(t, id.WhyNotReady(9))
 	require.Error(t, id.WhyNotServe(9))
