@@ -229,10 +229,13 @@ func (g *Gossip) OnState(from host.Route, state *message.State) {
 	g.feed()
 }
 
-// sample gives the clock a peer's reading, if the exchange can have taken as long each way. A detour
-// is longer one way, and so is an exchange that waited while either relay was held up.
+// sample gives the clock a peer's reading, unless the exchange waited while either relay was held up.
 func (g *Gossip) sample(from host.Route, state *message.State, reading time.Duration) {
-	if h := g.host; from.Hop == from.Peer && state.PulledBy == nil && !state.Late && !h.HeldUpSince(state.Asked.At) {
+	switch h := g.host; {
+	case state.Late || h.HeldUpSince(state.Asked.At):
+	case from.Hop != from.Peer || state.PulledBy != nil:
+		g.clock.SampleRoughly(from.Peer, reading, h.Now-state.RoundTrip(h.Now), h.Now)
+	default:
 		g.clock.Sample(from.Peer, reading, h.Now-state.RoundTrip(h.Now), h.Now)
 		if h.Self.Voter {
 			g.clock.Consult(from.Peer, h.Self.ID, state.Settled, state.Network+state.RoundTrip(h.Now)/2, h.Now)

@@ -27,6 +27,8 @@ const (
 	tieBeyond = 50 * time.Millisecond
 	// maxDoubt is more than the longest even link, of 180 ms there and back, can hide.
 	maxDoubt = 100 * time.Millisecond
+	// A monotonic clock is out by at most one part in driftRatio.
+	driftRatio = 100
 )
 
 // sample is a peer's wall clock, held as an offset from the local monotonic
@@ -68,7 +70,14 @@ type Clock struct {
 	settled bool
 	// guide is the peer whose network time settles a tie, so that both halves settle it alike.
 	guide *guide
+	// held is the last median that rested on samples.
+	held *reading
+	// rough has the exchanges that were longer one way. They count only while there are no others.
+	rough *Clock
 }
+
+// reading is network time as an offset from the monotonic clock.
+type reading struct{ offset, at time.Duration }
 
 type guide struct {
 	peer            roster.RelayID
@@ -106,6 +115,15 @@ func (c *Clock) Sample(peer roster.RelayID, wall, askedAt, now time.Duration) {
 	c.known = c.known && (c.voter || !contradicts) // each level of followers would add its own wait
 }
 
+// SampleRoughly is Sample for an exchange that was longer one way. It still shows a clock that is far out.
+func (c *Clock) SampleRoughly(peer roster.RelayID, wall, askedAt, now time.Duration) {
+	if c.rough == nil {
+		c.rough = New(c.voter)
+	}
+	c.rough.Sample(peer, wall, askedAt, now)
+	c.known = c.known && (len(c.samples) > 0 || c.rough.known)
+}
+
 // Inherit records a doubt that a follower's source has about the time that it has just given.
 func (c *Clock) Inherit(peer roster.RelayID, doubt message.TimeDoubt) {
 	if i := c.indexOf(peer); i >= 0 {
@@ -120,16 +138,16 @@ func (c *Clock) indexOf(peer roster.RelayID) int {
 // Settled reports whether this clock has had more to go by than its own guess.
 func (c *Clock) Settled() bool { return c.settled }
 
-// Consult records that a voter's network time read reading at an instant. Ties
+// Consult records that a voter's network time was theirs at an instant. Ties
 // are settled by the first in the roster of the settled voters, or else of all.
-func (c *Clock) Consult(peer, self roster.RelayID, settled bool, reading, at time.Duration) {
+func (c *Clock) Consult(peer, self roster.RelayID, settled bool, theirs, at time.Duration) {
 	outranks := func(other roster.RelayID, otherSettled bool) bool {
 		return settled && !otherSettled || settled == otherSettled && peer < other
 	}
 	g := c.guide
 	switch {
 	case outranks(self, c.settled) && (g == nil || g.peer == peer || outranks(g.peer, g.settled)):
-		c.guide = &guide{peer, settled, reading - at, at}
+		c.guide = &guide{peer, settled, theirs - at, at}
 	case g != nil && g.peer == peer:
 		c.guide = nil
 	}
@@ -152,7 +170,15 @@ func (c *Clock) revise(now, own time.Duration) {
 	if c.guide != nil && now-c.guide.heardAt > sampleLife {
 		c.guide = nil
 	}
-	c.median, c.revisedAt, c.known = c.estimate(own), now, true
+	if len(c.samples) > 0 {
+		c.held = &reading{c.estimate(own), now}
+	} else if c.rough != nil {
+		c.rough.expected = c.expected
+		if c.rough.revise(now, own); len(c.rough.samples) > 0 {
+			c.held = c.rough.held
+		}
+	}
+	c.median, c.revisedAt, c.known = c.keptTime(now, own), now, true
 	c.doubt = message.TimeDoubt{}
 	c.allowFor(c.otherReading(own))
 	if !c.voter && len(c.samples) > 0 {
@@ -162,8 +188,16 @@ func (c *Clock) revise(now, own time.Duration) {
 	}
 }
 
-func (c *Clock) allowFor(reading time.Duration) {
-	if later := min(max(reading-c.median, -maxDoubt), maxDoubt); later.Abs() > trustWithin {
+// keptTime does not take silence for agreement: a clock that peers have shown to be wrong, or that has stepped since, stays unused.
+func (c *Clock) keptTime(now, own time.Duration) time.Duration {
+	if c.held == nil || (own-c.held.offset).Abs() <= (now-c.held.at)/driftRatio {
+		return own
+	}
+	return c.held.offset
+}
+
+func (c *Clock) allowFor(other time.Duration) {
+	if later := min(max(other-c.median, -maxDoubt), maxDoubt); later.Abs() > trustWithin {
 		c.doubt = message.TimeDoubt{Earlier: max(c.doubt.Earlier, -later), Later: max(c.doubt.Later, later)}
 	}
 }
@@ -174,7 +208,7 @@ func (c *Clock) Doubt() message.TimeDoubt { return c.doubt }
 func (c *Clock) otherReading(own time.Duration) time.Duration {
 	switch {
 	case len(c.samples) == 0:
-		return own
+		return c.median
 	case c.voter:
 		lower, upper := c.middle(own)
 		switch {
@@ -201,9 +235,6 @@ func (c *Clock) middle(own time.Duration) (lower, upper time.Duration) {
 }
 
 func (c *Clock) estimate(own time.Duration) time.Duration {
-	if len(c.samples) == 0 {
-		return own
-	}
 	if !c.voter {
 		if source := c.bestSource(); !source.allows(own) {
 			return source.offset

@@ -57,10 +57,19 @@ func TestPeerThatStepsIsFollowedAtOnce(t *testing.T) {
 	assert.Equal(t, later+time.Second, c.Now(later, 0))
 }
 
-func TestSilentPeersLoseTheirSay(t *testing.T) {
+func TestSilentPeersLoseTheirSayToThoseThatAreHeard(t *testing.T) {
 	c, later := hearing(true, time.Minute, time.Minute), now+sampleLife+ms
 	assert.Equal(t, now+time.Minute, c.Now(now, now))
+	assert.Equal(t, later+time.Minute, c.Now(later, later), "silence does not mend a clock")
+	c.Sample(2, later, later, later)
 	assert.Equal(t, later, c.Now(later, later))
+}
+
+func TestALoneRelayKeepsToItsClockThroughDriftButNotThroughAStep(t *testing.T) {
+	c, later := hearing(true, 0, 0), now+time.Minute
+	c.Now(now, now)
+	assert.Equal(t, later+500*ms, c.Now(later, later+500*ms))
+	assert.Equal(t, later+time.Second, c.Now(later+time.Second, later+4*time.Second))
 }
 
 func TestPeerThatOnlyAnswersSlowlyKeepsItsSay(t *testing.T) {

@@ -1,0 +1,20 @@
+# One wrong clock gave a payload away (fixed)
+
+**Found by** a tester (a model), on running relays. It broke P6, in v0.6.1 and v0.7.0 too.
+
+**How it showed.** A relay with a clock 3 s fast was paused for 2.3 s while it held a signed block, and published it 2.5 s before the slot. One with a slow clock, that reached the voters only by detours, published a block that came at 5.2 s. Others gave a false `too_late`.
+
+**Cause.** Samples of peers' clocks expire after 2 s, and a relay with none went by its own clock, though it had just seen that to be wrong. Detoured replies gave no sample at all.
+
+**Fix.** With no samples a relay keeps the last time that they gave, by its monotonic clock. It goes by its wall clock only while that stays within 1% of the time since. Detoured replies give rough samples, which count only while there are no others.
+
+| Option | Result |
+|---|---|
+| Also take replies that waited out a pause | Failed `TestAReplyThatWaitedOutAPauseDoesNotSetTheClock` |
+| Keep the wall clock, and let the doubt span both readings | Not built. Blocks are dated, and words given, by the time itself |
+
+**The price.** If most clocks were wrong, a relay that is cut off as they are mended keeps the wrong time until it hears a peer.
+
+**A changed test.** `TestSilentPeersLoseTheirSay` demanded the bug. It now demands that silent peers lose their say to any peer that is heard.
+
+**Tests.** `TestARelayThatHearsNobodyDoesNotGoBackToItsWrongClock` and `TestARelayThatStartsWithOnlyDetoursLearnsThatItsClockIsWrong`, each with a mutant.
