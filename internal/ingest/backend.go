@@ -112,6 +112,9 @@ type Offer struct {
 	// Answer is called exactly once: with nil if the bid is saved, or else with
 	// the reason. It does not block, so it may be called under a lock.
 	Answer func(error)
+
+	// checkBy ends a replacement's wait for the check of its signature.
+	checkBy time.Time
 }
 
 // Interruptible returns a way to answer an offer whose Fetch may be under way, which it ends first. Call it before Fetch.

@@ -116,3 +116,41 @@ func TestAReplacementThatGetsNoCheckInTimeIsRefused(t *testing.T) {
 		require.Empty(t, checkedAt)
 	})
 }
+
+func TestAReplacementsTwoSecondsIncludeItsWaitBehindAnEarlierCheck(t *testing.T) {
+	bubble.Run(t, "late", func(t *testing.T) {
+		var checks *web.Queue
+		client := serveWith(t, &fakeBackend{}, ingest.Limits{}, func(t testing.TB, mux *web.Mux) *webtest.Server {
+			t.Helper()
+			checks = mux.Replacements
+			return webtest.Serve(t, mux)
+		}).dial(t, 0)
+		checks.Charge(web.Client{}, time.Duration(checks.Cores*float64(10*time.Second)))
+		var answered sync.WaitGroup
+		for sequence := range uint64(2) {
+			bid, sent := lazy(smallBid(0, 1)), time.Now()
+			bid.Sequence = sequence + 1
+			answered.Add(1)
+			require.NoError(t, client.Send(bid, func(answer builder.Answer, _ error) {
+				assert.Equal(t, auction.Overloaded, answer.Code)
+				assert.InDelta(t, 2, time.Since(sent).Seconds(), 0.1)
+				answered.Done()
+			}))
+			time.Sleep(100 * time.Millisecond)
+		}
+		answered.Wait()
+	})
+}
+
+func TestAReplacementThatWouldBeRefusedAnywayIsNotChecked(t *testing.T) {
+	bubble.Run(t, "stale", func(t *testing.T) {
+		client := serveWith(t, &fakeBackend{unheard: auction.NoMajority}, ingest.Limits{}, webtest.Serve).dial(t, 0)
+		forged := smallBid(0, 1)
+		forged.Trace.Signature = smallBid(0, 5).Trace.Signature
+		bid := lazy(forged)
+		bid.Sequence = 1
+		codes := make(chan auction.Code, 1)
+		require.NoError(t, client.Send(bid, func(answer builder.Answer, _ error) { codes <- answer.Code }))
+		require.Equal(t, auction.Unavailable, <-codes)
+	})
+}

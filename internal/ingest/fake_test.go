@@ -35,6 +35,7 @@ type fakeBackend struct {
 	ingesttest.Pieces
 	ingesttest.Tops
 	refusal       error // of every bid
+	unheard       error // of every replacement, before its check
 	blocked       auction.PublicKey
 	consenting    auction.PublicKey
 	unlisted      atomic.Bool // every builder
@@ -66,9 +67,9 @@ func (*fakeBackend) Verdicts(context.Context, auction.Slot, auction.Hash, auctio
 	return nil, auction.NoMajority
 }
 
-func (*fakeBackend) TurnedAway(*ingest.Offer, error) {}
-func (*fakeBackend) WhyUnheard(*ingest.Offer) error  { return nil }
-func (*fakeBackend) Holding(*ingest.Offer) func()    { return func() {} }
+func (*fakeBackend) TurnedAway(*ingest.Offer, error)  {}
+func (b *fakeBackend) WhyUnheard(*ingest.Offer) error { return b.unheard }
+func (*fakeBackend) Holding(*ingest.Offer) func()     { return func() {} }
 
 func (b *fakeBackend) Bid(ctx context.Context, offers ...*ingest.Offer) {
 	for _, offer := range offers {

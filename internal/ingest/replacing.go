@@ -34,6 +34,7 @@ const signatureLimit = 2 * time.Second
 // replace hands over a replaceable bid once its signature holds, since the auction withdraws earlier bids on sight of it.
 func (s *session) replace(ctx context.Context, offer *Offer) {
 	answer, answered := offer.Answer, s.api.backend.Holding(offer)
+	offer.checkBy = time.Now().Add(signatureLimit)
 	offer.Answer = func(err error) {
 		answered()
 		answer(err)
@@ -105,7 +106,9 @@ func (s *session) answerHidden(ctx context.Context, latestFirst []*Offer, replac
 	}
 	go func() {
 		var signed []*Offer
+		checkBy := time.Now().Add(signatureLimit)
 		for _, offer := range slices.Backward(revealed) {
+			offer.checkBy = checkBy
 			signed = append(signed, s.latestSigned(ctx, []*Offer{offer})...)
 		}
 		s.api.backend.Bid(ctx, signed...)
@@ -139,14 +142,18 @@ func (s *session) checkSignature(ctx context.Context, offer *Offer) error {
 	if offer.SignedLast() {
 		ctx, cancel := context.WithTimeout(ctx, signatureLimit)
 		defer cancel()
+		start := time.Now()
 		pieces, err := offer.FetchSigned(ctx, nil)
 		if err != nil {
 			return err
 		}
+		offer.checkBy = offer.checkBy.Add(time.Since(start))
 		offer.Fetch = func(context.Context, func(payload.Piece)) (payload.Payload, error) { return pieces, nil }
 	}
 	// A lowering counts even if its stream has ended since.
-	return s.api.signatures.verify(context.WithoutCancel(ctx), s.api.mux.Replacements, web.ClientOf(s.request), &s.signer, offer.Trace, s.api.backend.Network())
+	ctx, cancel := context.WithDeadline(context.WithoutCancel(ctx), offer.checkBy)
+	defer cancel()
+	return s.api.signatures.verify(ctx, s.api.mux.Replacements, web.ClientOf(s.request), &s.signer, offer.Trace, s.api.backend.Network())
 }
 
 // consent is what a builder's listing says of firm bids.

@@ -52,9 +52,9 @@ type signatureCheck struct {
 	verdict  chan error
 }
 
-// verify checks a trace in its sender's turn or an earlier one. It refuses if none has come in time.
+// verify checks a trace in its sender's turn or an earlier one. It refuses if none has come before ctx ends.
 func (s *signatures) verify(ctx context.Context, turns *web.Queue, client web.Client, from *signer, trace eth.SignedTrace, network *eth.Network) error {
-	ctx, stopWait := context.WithTimeout(ctx, signatureLimit)
+	ctx, stopWait := context.WithCancel(ctx)
 	defer stopWait()
 	own := &signatureCheck{trace: trace, stopWait: stopWait, verdict: make(chan error, 1)}
 	s.add(own, from)
