@@ -24,6 +24,8 @@ const (
 	slowWrite Millis = 1000
 	// SluggishWrite is too slow for a disk that takes it every time, as a bid has 400 ms to reach every region.
 	SluggishWrite Millis = 200
+	// longBacklog is enough by itself to keep a relay from being fresh.
+	longBacklog Millis = 400
 	// regionPatience lets a region be stale for a moment, as a few lost packets make it.
 	regionPatience Millis = 1000
 )
@@ -84,6 +86,7 @@ var checks = []struct {
 	{bidsSlow, facts.bidsSlow, "If validation took most of that, check the simulator. Otherwise look for `disk_slow`, or for `the disk is slow` in the voters' logs."},
 	{slotMissed, facts.slotMissed, "Run `tollgate slot` on that slot for the whole story."},
 	{proposerFailed, facts.proposerFailed, "The co-op has nothing to mend. `tollgate slot` on that slot has the times for the proposer's operator."},
+	{"backlogged", facts.backlogged, "Give this relay more cores, or stop what else uses them. Its links may be sound."},
 	{"cut_off", facts.cutOff, "If the other relays run, check this relay's own link: its firewall, its UDP port and its address in the roster."},
 	{"region_unreachable", facts.regionUnreachable, "Check that its relays run, and that UDP passes both ways between them and the rest."},
 	{"no_spare_region", facts.noSpareRegion, "Put off restarts and upgrades until another region is back."},
@@ -233,9 +236,20 @@ func (f facts) isCutOff() bool {
 	return len(f.Regions) > 2 && !slices.ContainsFunc(f.Regions, func(r Region) bool { return r.Name != f.Region && !f.lost(r) })
 }
 
+// isBacklogged reports whether the relay is out of touch though its peers' messages arrive, since it reads them too late.
+func (f facts) isBacklogged() bool {
+	return f.Backlog >= longBacklog && (f.refusal != nil || f.isCutOff())
+}
+
+func (f facts) backlogged(found report) {
+	if f.isBacklogged() {
+		found("", when(f.refusal != nil, Jobs...), "this relay is over %s behind with its peers' messages", longBacklog)
+	}
+}
+
 func (f facts) cutOff(found report) {
 	switch stops := when(f.refusal != nil, Jobs...); {
-	case !f.isCutOff():
+	case !f.isCutOff() || f.isBacklogged():
 	case f.Staleness == nil: // as at the first relay of a new network
 		found("", stops, "this relay has yet to reach another region")
 	default:

@@ -57,6 +57,8 @@ func TestEachFaultHasItsProblemsAndNoOthers(t *testing.T) {
 		"catching up":                 {func(s *Status) { s.Regions[1].Staleness, s.Regions[2].Staleness = nil, nil }, errors.New("new"), []string{Refusing}, Jobs},
 		"one region cut":              {func(s *Status) { s.Regions[2] = Region{Voters: 3} }, nil, []string{"region_unreachable", "no_spare_region"}, nil},
 		"this region cut":             {func(s *Status) { s.Regions[1], s.Regions[2] = Region{Voters: 3}, Region{Voters: 3} }, errors.New("cut"), []string{Refusing, "cut_off"}, Jobs},
+		"behind with its peers":       {func(s *Status) { s.Regions[1], s.Regions[2], s.Backlog = Region{Voters: 3}, Region{Voters: 3}, 2000 }, errors.New("cut"), []string{Refusing, "backlogged"}, Jobs},
+		"caught up with its peers":    {fault: func(s *Status) { s.Backlog = 2000 }},
 		"most regions cut":            {func(s *Status) { s.Regions = append(s.Regions[:2], Region{Voters: 3}, Region{Voters: 3}) }, errors.New("cut"), []string{Refusing, "region_unreachable"}, Jobs},
 		"a voter down":                {func(s *Status) { r := &s.Regions[1]; r.VotersUp, r.VotersStoring, r.VotersPublishing = 2, 2, 2 }, nil, []string{"voter_down"}, nil},
 		"a voter unseated":            {func(s *Status) { s.Roster.Seats = "standing in: bo" }, nil, []string{"voter_down"}, nil},
