@@ -208,7 +208,7 @@ func (p *Panel) MayServe(bid *auction.Bid) bool {
 		t.rounds, t.nextRound = 1, p.After(patience)
 	case p.Due(t.nextRound):
 		p.Canvass(&message.Judge{Bid: *bid, Run: true}, func(roster.RelayID) bool { return false }, t.rounds > 1)
-		t.rounds, t.nextRound = t.rounds+1, p.After(patience)
+		t.rounds, t.nextRound = t.rounds+1, p.Retry(patience, t.rounds-1)
 	}
 	return false
 }

@@ -88,7 +88,10 @@ func (s *server) serve(now, work time.Duration) time.Duration {
 }
 
 // machine has two cores, one of which its network's tunnel may keep busy.
-type machine struct{ packets, checks server }
+type machine struct {
+	packets, checks server
+	core            core
+}
 
 // work returns how long it is until a check is done.
 func (m *machine) work(w *world, cost time.Duration) time.Duration {

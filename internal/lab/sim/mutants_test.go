@@ -18,7 +18,7 @@ type mutant struct {
 	old, new string
 }
 
-var mutants = slices.Concat(admissionMutants, pacingMutants, collateralMutants, feedMutants, replicationMutants, gossipMutants, lanesMutants, leasesMutants, noticesMutants, deliveryMutants, recordMutants, recoveryMutants, repairMutants, rostersMutants, seatsMutants, stakeMutants, standbyMutants, tablesMutants, termsMutants)
+var mutants = slices.Concat(admissionMutants, pacingMutants, collateralMutants, feedMutants, replicationMutants, gossipMutants, lanesMutants, leasesMutants, noticesMutants, overloadMutants, deliveryMutants, recordMutants, recoveryMutants, repairMutants, rostersMutants, seatsMutants, stakeMutants, standbyMutants, tablesMutants, termsMutants)
 
 func (m mutant) path(t *testing.T) string {
 	path, err := filepath.Abs(filepath.Join("..", "..", "core", m.file))

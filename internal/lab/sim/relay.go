@@ -99,8 +99,9 @@ type process struct {
 	// untold is what repair would have been told, had it run.
 	untold []host.Effect
 	// backlog is what came up during a pause.
-	backlog []func()
-	hops    nextHops
+	backlog  []func()
+	workload workload
+	hops     nextHops
 
 	carrier             *carrier
 	proofs              map[auction.Hash]*proof
@@ -193,7 +194,13 @@ func (p *process) step(event node.Event) {
 		p.run(func() { p.step(event) })
 		return
 	}
-	effects := slices.Clone(p.node.Step(p.clocks(), event)) // a client may react to one with another event
+	if !p.queues(event) {
+		p.carryOut(event, p.node.Step(p.clocks(), event))
+	}
+}
+
+func (p *process) carryOut(event node.Event, effects []host.Effect) {
+	effects = slices.Clone(effects) // a client may react to one with another event
 	if _, isRequest := event.(node.Request); !isRequest {
 		p.snapshot = p.node.Snapshot()
 	}

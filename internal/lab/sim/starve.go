@@ -5,12 +5,13 @@ import "time"
 // longestStall is how long a starved relay may go without CPU.
 const longestStall = 50 * ms
 
-// starve leaves a relay a few milliseconds of CPU at a time.
+// starve leaves a relay a few milliseconds of CPU at a time, in which its work takes time.
 func (w *world) starve(r *relay, span time.Duration) {
 	w.logf("FAULT starvation at %v, for %v", r, span)
 	starved := &trouble{}
 	w.inflict(span+2*longestStall, &w.chaos.delayed, nil, r)
 	w.degrade(span, starved, nil, r)
+	w.shareCore(r, 2, span)
 	w.ration(r, starved)
 }
 

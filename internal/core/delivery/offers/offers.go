@@ -193,7 +193,7 @@ func (d *Notes) MayServe(bid *auction.Bid) bool {
 	a := all[bid.ID]
 	if !a.won && d.Due(a.nextRound) {
 		d.Canvass(&message.Serving{Asked: d.Stamp(), Key: bid.Key, Ref: bid.Ref(), Rank: bid.Rank}, a.votes.Unexpired(d.Now), a.rounds > 0)
-		a.rounds, a.nextRound = a.rounds+1, d.After(announceRetry)
+		a.rounds, a.nextRound = a.rounds+1, d.Retry(announceRetry, a.rounds)
 	}
 	return a.won
 }
