@@ -5,13 +5,16 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/builder"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
 func TestARelayThatMissedAForkSavesNoBidOfTheOldOne(t *testing.T) {
@@ -54,4 +57,24 @@ func (n *network) submitUnlabelled(t *testing.T, relay int, s ethtest.Submission
 	body, _ := io.ReadAll(response.Body)
 	t.Logf("the stray bid got %d %s", response.StatusCode, body)
 	return response.StatusCode
+}
+
+func TestARelayThatMissedAForkSendsItsClientsElsewhere(t *testing.T) {
+	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s", "chain.slots_per_epoch=2", "chain.heze_epoch=3")
+	unaware := &eth.Schedule{Forks: maps.Clone(n.eth.Forks)}
+	delete(unaware.Forks, eth.Heze)
+	n.Plan.Foretell(unaware)
+	n.awaitHezeAt(t, 6, false)
+	n.Feed(tokyo).MissUpgrades()
+	n.Plan.Foretell(nil)
+
+	n.laterFork = eth.Heze.String()
+	parent := n.Plan.Slot(7).Final()
+	sleepUntil(parent.Announced.Add(settleTime))
+	n.call(t, tokyo, bidsPath, sszType, n.submission(parent, 100*gwei).SSZ()).requireRefusal(t, auction.Unavailable)
+	n.call(t, tokyo, "/relay/v1/builder/validators", jsonType, nil).requireRefusal(t, auction.Unavailable)
+	_, err := builder.Dial(t.Context(), n.Relays()[tokyo].URL, firstBuilder)
+	require.ErrorContains(t, err, "schedule of forks")
+	n.awaitStatus(t, tokyo, func(s status.Status) bool { return !s.Ready && strings.Contains(s.Refusing, "schedule of forks") })
+	n.bid(t, usEast, parent, 100*gwei)
 }

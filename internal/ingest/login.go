@@ -27,7 +27,7 @@ func (s *session) greet(ctx context.Context) (hello stream.Hello, err error) {
 	greeting, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if hello, err = s.api.authenticate(greeting, s.conn, web.ClientOf(s.request)); err == nil {
-		err = s.seat(hello.Builder)
+		err = cmp.Or(s.api.mux.WhyInDoubt(), s.seat(hello.Builder))
 	}
 	if err == nil && hello.WatchTop && hello.EndOnNewTerms {
 		err = s.api.backend.Ready()
@@ -54,7 +54,7 @@ func (a *API) review(ctx context.Context, hello stream.Hello, terms string) erro
 		if err := a.checkAuthorization(hello.Authorization); err != nil {
 			return err
 		}
-		if hello.EndOnNewTerms && terms != a.terms(hello.Builder, a.backend.ListsBuilder(hello.Builder)) {
+		if hello.EndOnNewTerms && (a.mux.WhyInDoubt() != nil || terms != a.terms(hello.Builder, a.backend.ListsBuilder(hello.Builder))) {
 			return errNewTerms
 		}
 	}

@@ -33,6 +33,9 @@ func (r *Relay) Duties() (duties []ingest.Duty, err error) {
 	if r.treasury.Wallet(r.slotOnSale()) != (eth.Address{}) && r.hasOnlyADraft() { // builders would pay a wallet that only this relay's file names
 		return nil, auction.Refuse(auction.Unavailable, "this relay has yet to hear that the network runs its roster")
 	}
+	if err := r.whyOutvoted(); err != nil {
+		return nil, err
+	}
 	current, err := r.beacon.CurrentDuties()
 	for _, duty := range current {
 		duties = append(duties, ingest.Duty{Slot: duty.Slot, Index: duty.Index, Proposer: duty.Proposer})

@@ -29,7 +29,7 @@ func (r *Relay) Ready() error {
 	if err := r.whyNotOpen(); err != nil {
 		return err
 	}
-	return cmp.Or(r.onChain.WhyNotReady(r.network.SlotAt(r.wallClock())), r.whyOutOfStep())
+	return cmp.Or(r.whyOutvoted(), r.onChain.WhyNotReady(r.network.SlotAt(r.wallClock())), r.whyOutOfStep())
 }
 
 // whyOutOfStep is Ready for what needs the network's time and tables, but not its on-chain builder.

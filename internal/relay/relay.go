@@ -66,6 +66,8 @@ type Relay struct {
 	waiver    *policy.Waiver
 	reloading sync.Mutex
 	rosters   atomic.Pointer[directory.Directory]
+	// outvotedFrom is the first slot for which a quorum has other rules than this relay's beacon nodes, or nil.
+	outvotedFrom atomic.Pointer[auction.Slot]
 	// rosterProblem says why the roster file was not reloaded, if it was not.
 	rosterProblem atomic.Pointer[string]
 	certificate   atomic.Pointer[tls.Certificate]
@@ -190,7 +192,7 @@ func (r *Relay) run(ctx context.Context) error {
 // loops are the parts that run in the background until their context ends, and cannot fail.
 func (r *Relay) loops() []func(context.Context) {
 	return []func(context.Context){
-		r.beacon.FollowVotes, r.shareDuties, r.tendDisk, r.repairer.Run, r.monitor.Run, r.watchForHangs, r.linkTimer.Run, r.logRosters, r.awaitVerdict, r.recallSales,
+		r.beacon.FollowVotes, r.shareDuties, r.compareSchedules, r.tendDisk, r.repairer.Run, r.monitor.Run, r.watchForHangs, r.linkTimer.Run, r.logRosters, r.awaitVerdict, r.recallSales,
 		r.registry.Run, r.preferences.Run, r.stakeBook.Run, r.adopter.Run, r.waiver.Run, r.builders.Run, r.ledger.Run, r.scrubber.Run, r.storyKeeper.Run, r.gossipBids, r.judgePayments, r.fixTermsAhead,
 		func(ctx context.Context) { r.driver.run(ctx, r.beacon.CatchUp) },
 		func(ctx context.Context) { r.beacon.Follow(ctx, r.observe) },

@@ -27,7 +27,7 @@ func (r *Relay) whyNotOpen() error { return asError(r.phase.Load()) }
 // openPublic puts the builders', the proposers' and the data API's endpoints on one listener.
 func (r *Relay) openPublic() (closeAll func() error) {
 	r.public = web.NewMux(r.log)
-	r.public.Proxies = r.setup.Relay.Proxies()
+	r.public.Proxies, r.public.Doubt = r.setup.Relay.Proxies(), r.whyOutvoted
 	r.proposers = serve.New(r.public, measured{r})
 	dataapi.Route(r.public, r.ledger, r.registry.Lookup)
 	dataapi.RouteSales(r.public, r.ledger, r.nameOf)

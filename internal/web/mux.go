@@ -34,6 +34,8 @@ type Mux struct {
 	Replacements *Queue
 	// Proxies may name their clients, and must. Set it before Listen.
 	Proxies []netip.Prefix
+	// Doubt, if set, says why this relay may be misreading sound requests. It then stands in for any 400.
+	Doubt func() error
 
 	routes    http.ServeMux
 	refused   map[*atomic.Uint64]string

@@ -65,6 +65,9 @@ func statusOf(code auction.Code) int {
 // RefusalOf returns what a client may be told of an error.
 func (m *Mux) RefusalOf(err error) *auction.Refusal {
 	if refusal, ok := errors.AsType[*auction.Refusal](err); ok {
+		if doubt := m.WhyInDoubt(); doubt != nil && statusOf(refusal.Code) == http.StatusBadRequest {
+			return auction.Refuse(auction.Unavailable, "%v (its own answer would be: %v)", doubt, refusal)
+		}
 		return refusal
 	}
 	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
@@ -72,6 +75,14 @@ func (m *Mux) RefusalOf(err error) *auction.Refusal {
 	}
 	m.Log.Error("request failed", "error", err)
 	return auction.Refuse(auction.Unavailable, "internal error")
+}
+
+// WhyInDoubt asks Doubt, if that is set.
+func (m *Mux) WhyInDoubt() error {
+	if m.Doubt == nil {
+		return nil
+	}
+	return m.Doubt()
 }
 
 // ReplyTo returns the reply for an error.
