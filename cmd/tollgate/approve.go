@@ -57,8 +57,14 @@ func rostersOnDisk(configPath string) (installed *config.Roster, agreed *members
 	return installed, agreed
 }
 
-func hasRelay(file *membership.File, name string) bool {
-	return slices.Contains(slices.Collect(maps.Values(file.Names)), name)
+// hasRelay goes by the peer key too, since a roster may have renamed the relay.
+func hasRelay(file *membership.File, relay *config.Relay) bool {
+	if keys, err := config.LoadKeys(relay.KeyFile); err == nil {
+		if peer, _ := keys.Public(); slices.Contains(slices.Collect(maps.Values(file.Keys)), [32]byte(peer)) {
+			return true
+		}
+	}
+	return slices.Contains(slices.Collect(maps.Values(file.Names)), relay.Name)
 }
 
 // asEdited returns the text of an agreed roster, with the edits of any later file that waits at path.
@@ -190,7 +196,7 @@ func (c *rosterApproveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	// Nobody tells a relay that has left of later rosters, so it cannot check the one that adds it again.
-	returns := next.Version > head.Version+1 && !hasRelay(head, settings.Name) && hasRelay(next.File(), settings.Name)
+	returns := next.Version > head.Version+1 && !hasRelay(head, settings) && hasRelay(next.File(), settings)
 	if file := next.File(); file.Network != head.Network {
 		return fmt.Errorf("%s is a roster of %+q, and this relay is in %+q", c.Proposal, file.Network, head.Network)
 	} else if err := file.CanReplace(head); err != nil && file.Fingerprint != head.Listing().Fingerprint && !returns {
@@ -201,7 +207,7 @@ func (c *rosterApproveCmd) Run(ctx context.Context) error {
 		return err
 	} else if err := next.CheckJoiners(inForce); err != nil && !returns {
 		return err
-	} else if err := c.checkMove(ctx, inForce, next); err != nil && hasRelay(next.File(), settings.Name) {
+	} else if err := c.checkMove(ctx, inForce, next); err != nil && hasRelay(next.File(), settings) {
 		return err
 	}
 	text, err := latestEdit(next, c.Proposal, settings.Roster)

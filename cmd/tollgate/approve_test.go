@@ -114,7 +114,7 @@ func TestWithdrawingDropsNoEditOfAFileThatWasOvertaken(t *testing.T) {
 		installed, err := config.LoadRoster("roster.toml")
 		require.NoError(t, err)
 		require.Equal(t, address, installed.Relays[1].Address)
-		require.Equal(t, refusal == "", hasRelay(installed.File(), "c"))
+		require.Equal(t, refusal == "", hasRelay(installed.File(), &config.Relay{Name: "c"}))
 	}
 }
 

@@ -7,7 +7,7 @@
 **Cause.** A voter counted as whole once repair had ended, though repair brings only what some disk still has. The slots since a backup were doubted only if they had also expired, and only until the next restart.
 
 **Fix.** A folder that is empty or a copy keeps, on disk, the slots that it has not seen. Its voter vouches for none of them until the others have. If they cannot, the slot is closed without proof and gets 410.
-The same rule covers a wiped quorum, `recover --without`, a snapshot that peers expose, and a damaged index. See [the design](../vouching.md).
+The same rule covers a wiped quorum, `recover --without`, a snapshot that peers expose, a damaged index, and bids that a quorum has dropped as corrupt. See [the design](../vouching.md).
 
 **Cost.** The slots of the outage get 410 too, since nobody can tell that they were empty. After a wipe, `REPAIR` reaches 0 up to half a second later.
 

@@ -163,6 +163,21 @@ func TestSetupChecksThatTheFilesAgree(t *testing.T) {
 	require.ErrorContains(t, err, "make it with `tollgate keys`")
 }
 
+func TestARelayThatHasRunStartsUnderTheNameThatItsRosterNowGivesIt(t *testing.T) {
+	dir := t.TempDir()
+	write(t, dir, "roster.toml", strings.Replace(found(t, dir), "name = 'a'", "name = 'ada'", 1))
+	path := write(t, dir, "relay.toml", minimal+"simulator = 'none'\nkey_file = 'a.keys'")
+	_, err := config.LoadSetup(path)
+	require.ErrorContains(t, err, `set name = "ada"`)
+
+	require.NoError(t, os.Mkdir(filepath.Join(dir, "data"), 0o700))
+	write(t, dir, "data/rosters.json", "[{}]")
+	setup, err := config.LoadSetup(path)
+	require.NoError(t, err)
+	assert.Equal(t, "ada", setup.Self.Name)
+	assert.Equal(t, "ada", setup.Relay.Name)
+}
+
 func TestKeysStaySecret(t *testing.T) {
 	path, keys := filepath.Join(t.TempDir(), "keys.toml"), config.NewKeys(eth.GenerateKey())
 	require.NoError(t, keys.Create(path))

@@ -52,9 +52,15 @@ func LoadSetup(path string) (s *Setup, err error) {
 	if i >= 0 {
 		s.Self = s.Roster.Relays[i]
 	}
-	switch {
+	switch renamed := slices.IndexFunc(s.Roster.Relays, s.hasKeysOf); {
 	case s.hasKeysOf(s.Self) || s.findEarlierSelf():
 		return s, nil
+	case i < 0 && renamed >= 0 && datadir.HasRun(s.Relay.DataDir):
+		s.Self, s.Relay.Name = s.Roster.Relays[renamed], s.Roster.Relays[renamed].Name
+		return s, nil
+	case i < 0 && renamed >= 0:
+		return nil, fmt.Errorf("%s has no relay named %q, and lists its keys under another name: if they are this relay's, set name = %q in %s",
+			s.Relay.Roster, s.Relay.Name, s.Roster.Relays[renamed].Name, path)
 	case i < 0:
 		return nil, fmt.Errorf("%s has no relay named %q: correct the name in %s, or add the relay with `tollgate roster assemble`",
 			s.Relay.Roster, s.Relay.Name, path)

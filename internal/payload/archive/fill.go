@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -155,7 +157,7 @@ func (f *Filler) step(ctx context.Context) (worked bool, err error) {
 	}
 	for _, c := range []*check{&f.own, &f.shown} {
 		c.Advance(func(from auction.Slot) (next auction.Slot) {
-			next, worked, err = f.advance(ctx, max(from, f.own.At()), auction.Slot(c.wanted.Load()))
+			next, worked, err = f.advance(ctx, max(from, f.own.At()), auction.Slot(c.wanted.Load()), true)
 			return next
 		})
 		if worked || err != nil {
@@ -164,15 +166,15 @@ func (f *Filler) step(ctx context.Context) (worked bool, err error) {
 	}
 	settled := f.settled()
 	// A clock that ran ahead may have taken the bookmark with it.
-	next, worked, err := f.advance(ctx, min(f.next(), settled), settled)
+	next, worked, err := f.advance(ctx, min(f.next(), settled), settled, false)
 	if next != f.next() {
 		f.config.Store.SetBookmark(store.Archived, uint64(next))
 	}
 	return worked, err
 }
 
-// advance archives the first slot with bids from one up to an end, and returns where to go on.
-func (f *Filler) advance(ctx context.Context, from, end auction.Slot) (next auction.Slot, worked bool, err error) {
+// advance archives the first slot with bids from one up to an end, and returns where to go on. Due is set if a deletion waits for it.
+func (f *Filler) advance(ctx context.Context, from, end auction.Slot, due bool) (next auction.Slot, worked bool, err error) {
 	if from >= end {
 		return from, false, nil
 	}
@@ -182,7 +184,7 @@ func (f *Filler) advance(ctx context.Context, from, end auction.Slot) (next auct
 	} else if !found || slot >= end {
 		return end, false, nil
 	}
-	if err := f.shelve(ctx, slot); err != nil {
+	if err := f.shelve(ctx, slot, due); err != nil {
 		return slot, false, fmt.Errorf("slot %d: %w", slot, err)
 	}
 	return slot + 1, true, nil
@@ -192,7 +194,7 @@ func (f *Filler) list(ctx context.Context, slot auction.Slot) (map[string]int64,
 	return list(ctx, f.calls, f.config.Shelf, folderOf(f.config.Network, slot))
 }
 
-func (f *Filler) shelve(ctx context.Context, slot auction.Slot) error {
+func (f *Filler) shelve(ctx context.Context, slot auction.Slot, due bool) error {
 	disk := f.config.Store
 	sizes, err := f.list(ctx, slot)
 	if err != nil {
@@ -200,7 +202,7 @@ func (f *Filler) shelve(ctx context.Context, slot auction.Slot) error {
 	}
 	eachMissing := func(add func(name string, size int64, content func() io.Reader) error) error {
 		return disk.Volumes(slot, func(name string, size int64, content func() io.Reader) error {
-			if sizes[name] != size {
+			if sizes[name] != size || due && f.mayHaveRotted(ctx, folderOf(f.config.Network, slot)+name, size, content) {
 				if err := add(name, size, content); err != nil {
 					return err
 				}
@@ -210,7 +212,7 @@ func (f *Filler) shelve(ctx context.Context, slot auction.Slot) error {
 		})
 	}
 	if eachMissing(func(string, int64, func() io.Reader) error { return store.ErrNotFound }) == nil {
-		return nil // and its packs need not be read
+		return nil
 	} else if err := f.recognize(ctx); err != nil {
 		return err
 	} else if err := disk.Scrub(slot, func(int) bool { return true }); err != nil {
@@ -225,6 +227,21 @@ func (f *Filler) shelve(ctx context.Context, slot auction.Slot) error {
 	}
 	return err
 }
+
+// mayHaveRotted compares a folder's volume with the disk's. A bucket checks an upload's digest and then its own disks, and charges for reads.
+func (f *Filler) mayHaveRotted(ctx context.Context, name string, size int64, content func() io.Reader) bool {
+	if _, isFolder := f.config.Shelf.(Folder); !isFolder {
+		return false
+	}
+	own, unread := digestOf(content())
+	shelved, err := within(ctx, limitFor(size), f.calls, func(ctx context.Context) ([]byte, error) {
+		volume := io.NewSectionReader(object{f.config.Shelf, name, size}.reader(ctx), 0, size)
+		return digestOf(f.config.Pace.Reader(ctx, bufio.NewReaderSize(volume, 1<<20)))
+	})
+	return unread != nil || err != nil || !bytes.Equal(own, shelved)
+}
+
+func limitFor(size int64) time.Duration { return callLimit + time.Duration(size/slowest)*time.Second }
 
 func (f *Filler) hasAll(ctx context.Context, refs []auction.Ref) bool {
 	for _, ref := range refs {
@@ -243,7 +260,7 @@ func upload(ctx context.Context, places chan struct{}, shelf Shelf, speed pace.P
 	}
 	lent := &loan{from: content()}
 	defer lent.end()
-	_, err = within(ctx, callLimit+time.Duration(size/slowest)*time.Second, places, func(ctx context.Context) (struct{}, error) {
+	_, err = within(ctx, limitFor(size), places, func(ctx context.Context) (struct{}, error) {
 		return struct{}{}, shelf.Put(ctx, name, size, speed.Reader(ctx, lent), digest)
 	})
 	return err

@@ -1,6 +1,8 @@
 package archive_test
 
 import (
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -58,4 +60,18 @@ func TestABidThatAnotherVoterHasArchivedNeedNotBeRead(t *testing.T) {
 		require.Greater(t, next, auction.Slot(50))
 		require.Empty(t, problem)
 	})
+}
+
+func TestAVolumeThatHasRottedIsReplacedBeforeItsSlotIsDeleted(t *testing.T) {
+	dir, block := t.TempDir(), storetest.NewBuilder(1).Block(7)
+	v := newVoter(t, archive.Folder(dir), block)
+	v.await(func(next auction.Slot, _ string) bool { return next > 7 })
+	volumes, err := filepath.Glob(dir + "/*/0/7/*")
+	require.Len(t, volumes, 1, err)
+	data, err := os.ReadFile(volumes[0])
+	require.NoError(t, err)
+	data[10] ^= 1
+	require.NoError(t, os.WriteFile(volumes[0], data, 0o600))
+	v.secure(8)
+	requireArchived(t, archive.Folder(dir), block)
 }

@@ -89,6 +89,16 @@ func TestAnAuditNoticesAMissingPackBeforeTheScrub(t *testing.T) {
 	})
 }
 
+func TestARunningVoterNoticesThatItsPacksHaveGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := sealedCluster(t)
+		require.NoError(t, c.relays[0].files.RemoveAll(storetest.Dir+"/packs"))
+		time.Sleep(20 * time.Second)
+		require.Positive(t, c.relays[0].disk.Losses().Times)
+		c.requireTwoCopies()
+	})
+}
+
 func TestARestoredFolderIsPendingUntilItHasBeenRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1)

@@ -182,6 +182,7 @@ func (r *Repairer) Run(ctx context.Context) {
 	workers.Go(func() { r.fetcher.run(ctx) })
 	workers.Go(func() { r.scrubLoop(ctx) })
 	workers.Go(func() { r.rereadLoop(ctx) })
+	workers.Go(func() { r.sampleLoop(ctx) })
 	r.tickLoop(ctx)
 	workers.Wait()
 }

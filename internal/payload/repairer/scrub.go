@@ -21,6 +21,7 @@ const (
 	scrubRetry = 10 * time.Second
 	// The pause between two tries at unreadable packs doubles within these.
 	minReread, maxReread = time.Second, 30 * time.Second
+	sampleInterval       = 5 * time.Second
 	// recentSlots are scrubbed at each start, before the pass that the last run left unfinished.
 	recentSlots = 256
 )
@@ -52,6 +53,23 @@ func (r *Repairer) rereadLoop(ctx context.Context) {
 		}
 		if rest = min(2*rest, maxReread); len(slots) == 0 {
 			rest = minReread
+		}
+	}
+}
+
+// sampleLoop looks for the packs of one slot at a time. It so notices in seconds a disk that has lost many, which a scrub may take days to reach.
+func (r *Repairer) sampleLoop(ctx context.Context) {
+	disk := r.config.Store
+	for range wait.Every(ctx, sampleInterval) {
+		oldest, found, _ := disk.NextSlot(0) // the index reports its own damage
+		newest, _, _ := disk.SlotBefore(math.MaxUint64)
+		if !found || newest < oldest {
+			continue
+		}
+		slot, _, _ := disk.NextSlot(oldest + rand.N(newest-oldest+1))
+		before := disk.Losses().Times
+		if _, _ = disk.Inventory(slot, slot, 1); disk.Losses().Times != before { // as do the packs
+			r.step(func(m *repair.Machine, _ time.Duration) { m.Damaged(repair.AllSlots) }) // whose audit looks for every pack
 		}
 	}
 }

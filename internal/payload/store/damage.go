@@ -28,6 +28,8 @@ type Losses struct {
 	// Times counts the finds of damage, which all lie in the slots from First to Last.
 	Times       uint64
 	First, Last auction.Slot
+	// Dropped counts those at which a valid bid was corrupt.
+	Dropped uint64
 	// Unbounded is set if a refill may also be for others, since the folder was in doubt or has abandoned bids.
 	Unbounded bool
 }
@@ -69,15 +71,20 @@ func (s *Store) Doubt() {
 	d.losses.Unbounded = true
 }
 
-func (s *Store) noteDamage(first, last auction.Slot) {
-	s.damage.add(first, last)
+func (s *Store) noteDamage(first, last auction.Slot) { s.noteFind(first, last, false) }
+
+func (s *Store) noteFind(first, last auction.Slot, dropped bool) {
+	s.damage.add(first, last, dropped)
 	_ = s.ForgetKept() // SetWholeFrom tries again
 	s.damaged.Raise()
 }
 
-func (d *damage) add(first, last auction.Slot) {
+func (d *damage) add(first, last auction.Slot, dropped bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if dropped {
+		d.losses.Dropped++
+	}
 	if d.found {
 		first, last = min(first, d.first), max(last, d.last)
 	}

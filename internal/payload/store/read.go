@@ -65,7 +65,7 @@ func (s *Store) drop(e *entry, cause error) {
 	} else {
 		s.damage.markUnreadable(e) // it is still listed, and must not count
 	}
-	s.noteDamage(e.Bid.Key.Slot, e.Bid.Key.Slot)
+	s.noteFind(e.Bid.Key.Slot, e.Bid.Key.Slot, !e.staged)
 }
 
 // Record looks a bid up without reading its payload.

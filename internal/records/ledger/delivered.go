@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -212,4 +213,13 @@ func (l *Ledger) adoptNotices() error {
 		return err
 	}
 	return l.delivered.Absorb(records)
+}
+
+// adoptNoticesOnceSettled first lets the voters' rows replace the notices of a folder that is behind. An adopted one would outrank those.
+func (l *Ledger) adoptNoticesOnceSettled(ctx context.Context) {
+	for !l.delivered.IsSettled() || l.adoptNotices() != nil {
+		if !wait.For(ctx, closePoll/5) {
+			return
+		}
+	}
 }

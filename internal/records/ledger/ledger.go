@@ -105,7 +105,7 @@ func Open(config Config) (*Ledger, error) {
 	if err := l.openBook(); err != nil {
 		return nil, errors.Join(err, delivered.Close())
 	}
-	if err := errors.Join(l.adoptRows(), l.adoptNotices()); err != nil {
+	if err := l.adoptRows(); err != nil {
 		config.Logger.Warn("could not share the ledger's older rows; they are still listed, and the next start tries again", "error", err)
 	}
 	queryCall.Handle(config.Peers, l.handleQuery)

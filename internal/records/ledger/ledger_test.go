@@ -336,12 +336,31 @@ func TestAnEarlierReleasesNoticeBecomesARow(t *testing.T) {
 	require.Empty(t, n.find(Delivered, unfiltered))
 	require.NoError(t, r.Close())
 	n.start(0, r.config.Dir)
+	n.relays[0].refill(t.Context())
+	n.relays[0].adoptNoticesOnceSettled(t.Context())
 	row, found := n.relays[0].DeliveredIn(5)
 	require.True(t, found && row.IsContested())
 	require.False(t, n.relays[0].Settled(5, bids[0].Rank.BlockHash))
 	require.NoError(t, n.relays[0].Deliver(bids[1]))
 	require.Equal(t, []int64{20}, n.find(Delivered, unfiltered))
 	require.True(t, n.relays[0].Settled(5, bids[0].Rank.BlockHash))
+}
+
+func TestAStaleNoticeTakesNoDeliverysValueAway(t *testing.T) {
+	n := newNetwork(t)
+	row, err := rowOf(n.bid(5, 0, 10))
+	require.NoError(t, err)
+	for id, mark := range []int64{noticeMark, estimateMark, estimateMark} {
+		row.ReceivedMs = mark
+		require.NoError(t, n.relays[id].delivered.Absorb([][]byte{row.encode()}))
+	}
+	require.NoError(t, n.relays[0].Close())
+	n.start(0, n.relays[0].config.Dir)
+	n.relays[0].refill(t.Context())
+	n.relays[0].adoptNoticesOnceSettled(t.Context())
+	row, found := n.relays[0].DeliveredIn(5)
+	require.True(t, found)
+	require.False(t, row.IsContested())
 }
 
 func TestAWipedVoterDoesNotAnswerForDeliveredBlocks(t *testing.T) {

@@ -3,10 +3,13 @@ package ledger
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/payload/store"
+	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
 )
 
 // oneHasDeleted has three bids of slot 950 that voter 0 has deleted unrecorded. The others have been refilled since.
@@ -162,4 +165,19 @@ func TestARestoredVoterHoldsUpNoListWhileTheRosterChanges(t *testing.T) {
 	n.relays[0].unseen.add(span{0, 7})
 	n.changeTo(false)
 	require.Equal(t, []int64{10}, n.find(Received, unfiltered))
+}
+
+func TestABidThatAQuorumHasDroppedAsCorruptLeavesNoShortList(t *testing.T) {
+	n, disks := aging{newNetwork(t), t, 0}, []vfs.FS{vfs.NewMem(), vfs.NewMem()}
+	for id, disk := range disks {
+		n.relays[id].config.Store = storetest.Open(t, store.Options{FS: disk})
+	}
+	bid := n.bid(950, 0, 10, 0, 1)
+	for id, disk := range disks {
+		loseOpenPackOf(t, disk, bid)
+		_, _, err := n.relays[id].config.Store.Get(bid.Ref())
+		require.ErrorIs(t, err, store.ErrCorrupt)
+	}
+	n.requireRefused(auction.Expired, inSlot(950))
+	require.Empty(t, n.find(Received, inSlot(951)))
 }

@@ -15,5 +15,6 @@ func (l *Ledger) Run(ctx context.Context) {
 	syncing.Go(func() { l.delivered.Run(ctx) })
 	syncing.Go(func() { l.keepSaving(ctx) })
 	syncing.Go(func() { l.keepNotingParts(ctx) })
+	syncing.Go(func() { l.adoptNoticesOnceSettled(ctx) })
 	l.keepRecords(ctx)
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload/store"
 )
 
 // A folder that is new or a copy has not seen the slots since it was last in use, and repair can bring only the bids
@@ -29,8 +30,9 @@ type unseen struct {
 	unseenSlots
 	// sinceUse is those of them that this run began without, if its folder is an old one.
 	sinceUse span
-	// losses counts the times that slots were added, and damage is the store's count as of the last look.
-	losses, damage uint64
+	// losses counts the times that slots were added, and damage is the store's as of the last look.
+	losses uint64
+	damage store.Losses
 	// judged is set while none of them waits for repair or for a voter.
 	judged bool
 }
@@ -86,9 +88,12 @@ func (l *Ledger) unseenNow() (unseenSlots, uint64) {
 	u := &l.unseen
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if found := l.config.Store.Losses(); found.Times != u.damage && found.Last == lastSlot {
-		u.damage = found.Times
-		u.add(span{0, l.firstUnsold()}) // the index is damaged, and any bid may have gone
+	// A pack that only ends early is left out, since a power cut during a write leaves the same at every holder.
+	if found := l.config.Store.Losses(); found.Times != u.damage.Times {
+		if found.Last == lastSlot || found.Dropped != u.damage.Dropped {
+			u.add(span{found.First, min(found.Last, max(l.firstUnsold(), 1)-1) + 1})
+		}
+		u.damage = found
 	}
 	if u.Founding && l.book.Counts() == nil {
 		// A network that has run has closed some slot. One that has not may still have lost every disk, long ago.
