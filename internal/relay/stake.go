@@ -45,6 +45,9 @@ func (r *Relay) tenuresInHand() (tenures []stake.Tenure, sure bool) {
 			break
 		}
 		if tenure, agreed := r.onChain.TenureFrom(held.From); agreed {
+			if held.From == 0 && (held.Roster.FoundedAgain || held.Roster.Version > 1) { // earlier slots were another network's
+				tenure.From = min(r.slotOnSale(), end-1)
+			}
 			tenures = slices.Insert(tenures, 0, tenure)
 		}
 		end = held.From

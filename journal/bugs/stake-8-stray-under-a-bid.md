@@ -4,7 +4,7 @@
 
 **Cause.** A stored bid excused a block by its hash and value alone.
 
-**Fix.** A block above its slot's limit is a stray at once. Below it, a relay that holds the bid checks that it was staked.
+**Fix.** A block above its slot's limit is a stray unless a quorum has its row. Below it, a relay that holds the bid checks that it was staked.
 
 **Cost.** None.
 

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `TestASecondRegionObjectsToStakeThatItsOwnNodesDoNotShow`.
+**Test.** `TestASecondRegionObjectsToStakeThatItsOwnNodesDoNotShow`. `TestOneNodeCannotCallAPendingBuilderActive` shows what is open.

@@ -114,5 +114,5 @@ func (c *WalletCheck) difference() string {
 	if c.UncheckedTo == 0 {
 		return ""
 	}
-	return fmt.Sprintf("the wallet and %s ETH of takings from here on are unchecked, up to slot %d, since no simulator gave its balance", inEther(&c.Unchecked), c.UncheckedTo)
+	return fmt.Sprintf("the wallet and %s ETH of takings from here on are unchecked, up to slot %d, since no simulator gave its balance, or no relay knows which wallet was agreed then", inEther(&c.Unchecked), c.UncheckedTo)
 }

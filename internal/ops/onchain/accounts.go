@@ -246,10 +246,10 @@ func (a *Accounts) read(ctx context.Context, of subject) (none reading, err erro
 		b.Former = b.Builder != builder.Index && (history.WasAgreed(b.Block) || b.Value > 0 && a.Sales.HasSold(b.AsSold()))
 		switch {
 		case b.Value == 0:
-		case current && history.IsOverLimit(b.Block):
-			b.Sale = stake.Forged
 		case b.Former || b.Builder == builder.Index && b.Slot >= builder.Since:
-			b.Sale = a.verdicts.on(b.AsSold(), tip.Slot, a.Sales)
+			if b.Sale = a.verdicts.on(b.AsSold(), tip.Slot, a.Sales); b.Sale == stake.Unsold && current && history.IsOverLimit(b.Block) {
+				b.Sale = stake.Forged // whatever bid it names
+			}
 			// A block with no payload leaves the balance only epochs later, unless it is an old one.
 			unsure = unsure || b.Sale == stake.Unknown && (child.BuiltOn == b.Payload || b.Slot+recordedWithin+1 < tip.Slot)
 		case current:

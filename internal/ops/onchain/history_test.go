@@ -2,12 +2,14 @@ package onchain_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -172,4 +174,29 @@ func TestASecondRegionObjectsToStakeThatItsOwnNodesDoNotShow(t *testing.T) {
 	require.NoError(t, relays[1].admit(a, 70))
 	require.NoError(t, relays[1].WhyNotCovered(a.Opening().Key, 70))
 	require.ErrorContains(t, relays[1].WhyNotCovered(a.Opening().Key, 80), "from 1 to 70 gwei")
+}
+
+// The history lacks a roster that only an earlier release saw.
+func TestASaleIsNoStrayWhateverLimitTheHistoryGivesItsSlot(t *testing.T) {
+	for name, rows := range map[string]*sales{"its row is here": {here: []auction.Slot{8}}, "only a quorum has it": {elsewhere: []auction.Slot{8}}} {
+		r := startAfterAMove(t, moved{branch: withOneBid(8, 3, 81, false)})[0]
+		r.Sales = rows
+		require.Eventually(t, func() bool { r.on(250); return r.books.Book().Audited > 8 }, 20*time.Second, 20*time.Millisecond)
+		require.Zero(t, r.Status().Stray, name)
+		require.EqualValues(t, 81, r.Status().Takings, name)
+	}
+}
+
+func TestOneNodeCannotCallAPendingBuilderActive(t *testing.T) {
+	r := startRelays[branch](t, nil, nil, nil)[0] // no other node knows the builder
+	ctx, cancel := context.WithCancel(t.Context())
+	r.id.Watch(ctx, func(context.Context, auction.PublicKey) (beacon.Builder, error) {
+		cancel()
+		return beacon.Builder{Index: 3, Status: beacon.Active}, nil
+	}, slog.New(slog.DiscardHandler))
+	var breach error
+	if r.id.WhyNotServe(5) == nil {
+		breach = errors.New("the relay serves on one node's word")
+	}
+	knownbug.Expect(t, "U16", breach)
 }

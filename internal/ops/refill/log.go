@@ -65,7 +65,7 @@ type Log struct {
 // LogsOf returns the log's files for a keystore. The first belongs to the keystore, so that a restart in another folder finds it.
 // The second is the one that the operator names, or else any that the working folder has.
 func LogsOf(keystore, named string) ([]string, error) {
-	keystore, err := filepath.Abs(keystore)
+	keystore, err := filepath.EvalSymlinks(keystore)
 	if err != nil {
 		return nil, err
 	}

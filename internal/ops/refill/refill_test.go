@@ -300,13 +300,15 @@ func TestStakeThatMayHaveBeenStolenIsNotReplaced(t *testing.T) {
 
 func TestTheLimitLastsInAnyFolderAndCountsAnEarlierLog(t *testing.T) {
 	keystore, first, second := filepath.Join(t.TempDir(), "wallet.json"), t.TempDir(), t.TempDir()
+	require.NoError(t, os.WriteFile(keystore, nil, 0o600))
 	inWorld(t, func(w *world) {
 		earlier := fmt.Sprintf(`[{"wallet":%q,"nonce":0,"gwei":15000000000,"tip":1,"fee_cap":2,"at":%[2]q,"mined":%[2]q}]`, w.ours.Wallet, time.Now().Format(time.RFC3339))
 		require.NoError(t, os.WriteFile(filepath.Join(first, "refills.json"), []byte(earlier), 0o600))
 		w.mined = []*types.Transaction{types.NewTx(&types.LegacyTx{})}
 		for _, folder := range []string{first, second, filepath.Dir(keystore), first} {
 			t.Chdir(folder)
-			paths, err := refill.LogsOf(keystore, "")
+			_ = os.Symlink(keystore, "link.json") // the first folder comes twice
+			paths, err := refill.LogsOf("link.json", "")
 			require.NoError(t, errors.Join(err, w.sender.Log.Close()))
 			w.sender.Log, err = refill.OpenLog(paths...)
 			require.NoError(t, err)
