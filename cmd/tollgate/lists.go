@@ -5,12 +5,10 @@ import (
 	"encoding"
 	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"unicode"
 
-	encodings "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"github.com/tollgate-relay/tollgate/internal/base/textfile"
 )
 
 type parsable[T any] interface {
@@ -18,31 +16,19 @@ type parsable[T any] interface {
 	encoding.TextUnmarshaler
 }
 
-func readText(path string) (string, error) {
-	text, err := os.ReadFile(path)
-	if err == nil {
-		text, _, err = transform.Bytes(encodings.BOMOverride(transform.Nop), text)
-	}
-	return string(text), err
-}
-
 func readList[T any, P parsable[T]](path string) ([]T, error) {
-	text, err := readText(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
 	return parseList[T, P](path, text)
 }
 
-func linesOf(text string) []string {
-	return strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n")
-}
-
 // parseList reads hex values between any spaces, commas, semicolons, quotes and brackets. A # starts a comment.
 func parseList[T any, P parsable[T]](name, text string) (list []T, _ error) {
 	unclosed := 0
 	isGap := func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(",;'\"[]\ufeff", r) }
-	for i, line := range linesOf(text) {
+	for i, line := range textfile.Lines(text) {
 		line, _, _ = strings.Cut(line, "#")
 		unclosed += strings.Count(line, "[") - strings.Count(line, "]")
 		for word := range strings.FieldsFuncSeq(line, isGap) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tollgate-relay/tollgate/internal/base/textfile"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/xmss"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
@@ -21,6 +22,9 @@ var (
 	// keyHeading matches the names that explorers and staking tools give to the column.
 	keyHeading = regexp.MustCompile(`(?i)^\s*(validator[ _-]?)?(pub(lic)?[ _-]?)?keys?\s*$`)
 	anyKey     = regexp.MustCompile(`[[:xdigit:]]{80}`)
+	// hashHeading is the start of a heading whose first column numbers the rows.
+	hashHeading    = regexp.MustCompile(`^#[,;\t]`)
+	keyInLaterCell = regexp.MustCompile(`[,;\t][ "]*(0x)?[[:xdigit:]]{80}`)
 )
 
 // titleLines is how many may stand above a heading.
@@ -38,7 +42,7 @@ func (k *validatorKey) UnmarshalText(text []byte) error {
 }
 
 func readValidators(path string) ([]config.PublicKey, error) {
-	text, err := readText(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -47,9 +51,12 @@ func readValidators(path string) ([]config.PublicKey, error) {
 
 func parseValidators(name, text string) (keys []config.PublicKey, err error) {
 	var read []validatorKey
+	rows, doubtful := uncommented(text)
 	if depositData.MatchString(text) {
 		read, err = parseDeposits(text)
-	} else if table, column := keyColumn(text); table != nil {
+	} else if table, column := keyColumn(rows); table != nil && doubtful > 0 {
+		err = fmt.Errorf("line %d: it starts with #, and has a key: put its first cell in quotes to keep that validator, or delete the line", doubtful)
+	} else if table != nil {
 		read, err = parseColumn(table, column)
 	} else if read, err = parseList[validatorKey](name, text); err != nil {
 		return nil, err
@@ -79,12 +86,25 @@ func parseDeposits(text string) ([]validatorKey, error) {
 	return keys, nil
 }
 
+// uncommented blanks a table's comments. Doubtful is the first that may be a row, such as that of a node named #1.
+func uncommented(text string) (rows string, doubtful int) {
+	lines := textfile.Lines(text)
+	for i, line := range lines {
+		if !strings.HasPrefix(line, "#") || hashHeading.MatchString(line) {
+			continue
+		}
+		if lines[i] = ""; doubtful == 0 && keyInLaterCell.MatchString(line) {
+			doubtful = i + 1
+		}
+	}
+	return strings.Join(lines, "\n"), doubtful
+}
+
 // keyColumn returns a table that has been read as far as its heading, or nil if no heading names the keys.
 func keyColumn(text string) (*csv.Reader, int) {
-	text = strings.Join(linesOf(text), "\n")
 	for _, comma := range ",;\t" {
 		table := csv.NewReader(strings.NewReader(text))
-		table.Comma, table.Comment, table.FieldsPerRecord = comma, '#', -1
+		table.Comma, table.FieldsPerRecord = comma, -1
 		for range titleLines + 1 {
 			heading, err := table.Read()
 			if err != nil || slices.ContainsFunc(heading, anyKey.MatchString) { // no key may be passed over as a title

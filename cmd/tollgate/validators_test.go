@@ -20,6 +20,7 @@ func TestValidatorsAreReadAsPoolsKeepThem(t *testing.T) {
 	first, second := fmt.Sprintf("%x", want[0][:]), fmt.Sprintf("0x%x", want[1][:])
 	for _, form := range []string{
 		"%s\n%s\n", "pubkey\r%s\r%s", "index,Public Key,balance\r\n1,%s,32\r\n2, %s ,\"32,5\"\r\n,,\r\n", "# ours\nvalidator_pubkey;name\n%s;a\n\n%s;b\n", "name\tpubkey\n\t%s\nb\t%s\n",
+		"#,pubkey\n1,%s\n# a \"note\n\"#2\",%s\n",
 		"sep=;\nOur validators\n\nname;pubkey\na;%s\nb;%s\n",
 		`[{"pubkey": "%s", "amount": 32000000000}, {"withdrawal_credentials": "01", "pubkey": "%s"}]`,
 	} {
@@ -33,6 +34,7 @@ func TestValidatorsAreReadAsPoolsKeepThem(t *testing.T) {
 		`[{"pubkey": "%s"}, {"key": 1}]`: "the pubkey of entry 2",
 		`[{"pubkey": "%s"},`:             "read as deposit data",
 		"0x%s\npubkey\n0x%[1]s\n":        "line 2",
+		"name,pubkey\n#1,%s\nb,%[1]s":    "line 2: it starts with #",
 		"pubkey\n# %s":                   "lists nothing",
 	} {
 		_, err := parseValidators("list", fmt.Sprintf(form, first))
@@ -87,4 +89,34 @@ func TestKeystoresAreAllOpenedOrNone(t *testing.T) {
 	write("keystore-m_2.json", strings.Replace(string(text), `"iv":"`, `"iv":"00`, 1))
 	_, err = openKeystores([]string{dir}, password)
 	require.ErrorContains(t, err, "keystore-m_2.json: the keystore is damaged")
+}
+
+func TestKeystoresAreOpenedAsTheDepositToolWritesThem(t *testing.T) {
+	dir, secret := t.TempDir(), append(make([]byte, 31), 1)
+	write := func(name string, content any) string {
+		text, err := json.Marshal(content)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), text, 0o600))
+		return filepath.Join(dir, name)
+	}
+	key, err := builder.ParseSecretKey(fmt.Sprintf("0x%x", secret))
+	require.NoError(t, err)
+	crypto, err := keystorev4.New(keystorev4.WithCost(t, 4)).Encrypt(secret, "password")
+	require.NoError(t, err)
+	store := map[string]any{"version": 4, "crypto": crypto, "pubkey": strings.TrimPrefix(key.Public().String(), "0x")}
+	write("keystore-m_12381_0.json", store)
+	quantum := write("keystore-m_5326_0.json", map[string]any{"version": 5, "scheme": "leanxmss", "crypto": crypto})
+	password := filepath.Join(dir, "password")
+	require.NoError(t, os.WriteFile(password, []byte("pass\u0085word"), 0o600))
+
+	keys, err := openKeystores([]string{dir}, password)
+	require.NoError(t, err)
+	require.Len(t, keys, 1)
+	_, err = openKeystores([]string{quantum}, password)
+	require.ErrorContains(t, err, "post-quantum")
+
+	crypto["cipher"].(map[string]any)["params"].(map[string]any)["iv"] = strings.Repeat("0", 32)
+	write("keystore-m_12381_0.json", store)
+	_, err = openKeystores([]string{dir}, password)
+	require.ErrorContains(t, err, "damaged")
 }

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/base/textfile"
 	"github.com/tollgate-relay/tollgate/internal/lab/history"
 )
 
@@ -29,10 +29,10 @@ func (f Files) Audit(warnings io.Writer) (*Audit, error) {
 		}
 	}
 	if f.Faults != "" {
-		text, err := os.ReadFile(f.Faults)
+		text, err := textfile.Read(f.Faults)
 		if err != nil {
 			return nil, err
-		} else if err := h.AddFaults(string(text), f.Slack.Abs()); err != nil {
+		} else if err := h.AddFaults(text, f.Slack.Abs()); err != nil {
 			return nil, fmt.Errorf("%s: %w", f.Faults, err)
 		}
 	}

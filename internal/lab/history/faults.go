@@ -6,12 +6,14 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/base/textfile"
 )
 
 // AddFaults adds faults that no program recorded, one a line, as KIND START END
 // RELAYS [OTHERS]. Each took hold and was undone within slack of its times.
 func (h *History) AddFaults(text string, slack time.Duration) error {
-	for i, line := range strings.Split(text, "\n") {
+	for i, line := range textfile.Lines(text) {
 		line, _, _ = strings.Cut(line, "#")
 		fields := strings.Fields(line)
 		if len(fields) == 0 {
