@@ -46,6 +46,9 @@ func (r *Relay) signApproval(ctx context.Context, word membership.Approved) erro
 	if word.For == 0 {
 		return r.sign(ctx, "roster withdraw", "back to "+detail[0])
 	}
+	if err := next.CheckNewRegions(before.Regions); err != nil {
+		return err
+	}
 	return r.sign(ctx, "roster approve", strings.Join(append(detail, next.ChangesFrom(before)...), "; "))
 }
 

@@ -141,6 +141,10 @@ func (r *Roster) validateRegions(f *tomlfile.File) {
 			voters[m.Region]++
 		}
 	}
+	if r.Replaces == 0 && !r.FoundedAgain && r.FirstLevel >= level.Facts { // earlier releases founded networks on any names
+		err := r.CheckNewRegions(nil)
+		f.Require(err == nil, "regions", "%v", err)
+	}
 	for i, region := range r.Regions {
 		f.Require(slices.Index(r.Regions, region) == i, "regions", "lists %q twice", region)
 		n := voters[region]

@@ -132,6 +132,9 @@ func (r *Roster) changed(change Change) (*Roster, error) {
 	if err := next.amend(change.Amendment, r); err != nil {
 		return nil, err
 	}
+	if err := next.CheckNewRegions(r.Regions); err != nil {
+		return nil, err
+	}
 	return &next, next.renumber(r)
 }
 

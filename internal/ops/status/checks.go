@@ -7,6 +7,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
+	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/onchain"
 )
 
@@ -90,6 +91,7 @@ var checks = []struct {
 	{"cut_off", facts.cutOff, "If the other relays run, check this relay's own link: its firewall, its UDP port and its address in the roster."},
 	{"region_unreachable", facts.regionUnreachable, "Check that its relays run, and that UDP passes both ways between them and the rest."},
 	{"no_spare_region", facts.noSpareRegion, "Put off restarts and upgrades until another region is back."},
+	{"regions_alike", facts.regionsAlike, "If they are one site, move its relays into one region with a change of roster, and add a region elsewhere if that leaves two."},
 	{"voter_down", facts.voterDown, "Tell the operator of each relay that gives no answer in `tollgate status --all`. If all answer, check UDP between that region's relays."},
 	{followerDown, facts.followerDown, "Tell its operator. Builders and proposers that use only its URL get no service."},
 	{linkCut, facts.linkCut, "Check the routes and firewalls for UDP in that direction."},
@@ -269,6 +271,16 @@ func (f facts) noSpareRegion(found report) {
 	left := len(slices.DeleteFunc(slices.Clone(f.Regions), Region.unreachable))
 	if f.inTouch() && min(left, f.working(func(r Region) int { return r.VotersStoring })) == f.majority() {
 		found("", nil, "only %d of %d regions work fully, so losing another would stop the network", f.majority(), len(f.Regions))
+	}
+}
+
+func (f facts) regionsAlike(found report) {
+	var names []string
+	for _, r := range f.Regions {
+		names = append(names, r.Name)
+	}
+	for _, pair := range config.AlikeRegions(names) {
+		found(pair[1], nil, "%+q and %+q count as two regions, so if they are one site, it alone may hold a saved bid", pair[0], pair[1])
 	}
 }
 

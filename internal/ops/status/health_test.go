@@ -55,6 +55,7 @@ func TestEachFaultHasItsProblemsAndNoOthers(t *testing.T) {
 		"listed builders only":        {fault: func(s *Status) { s.Simulators = nil }},
 		"not started":                 {func(s *Status) { *s = Status{} }, errors.New("waiting"), []string{Refusing}, Jobs},
 		"catching up":                 {func(s *Status) { s.Regions[1].Staleness, s.Regions[2].Staleness = nil, nil }, errors.New("new"), []string{Refusing}, Jobs},
+		"one site as two regions":     {func(s *Status) { s.Regions[1].Name, s.Regions[2].Name = "us-east", "US-East" }, nil, []string{"regions_alike"}, nil},
 		"one region cut":              {func(s *Status) { s.Regions[2] = Region{Voters: 3} }, nil, []string{"region_unreachable", "no_spare_region"}, nil},
 		"this region cut":             {func(s *Status) { s.Regions[1], s.Regions[2] = Region{Voters: 3}, Region{Voters: 3} }, errors.New("cut"), []string{Refusing, "cut_off"}, Jobs},
 		"behind with its peers":       {func(s *Status) { s.Regions[1], s.Regions[2], s.Backlog = Region{Voters: 3}, Region{Voters: 3}, 2000 }, errors.New("cut"), []string{Refusing, "backlogged"}, Jobs},
