@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -34,7 +35,7 @@ func (l *Epochs) CheckWaiver(heard map[string]*Progress) error {
 		if p := heard[name]; p == nil && slices.Contains(t.names(t.Members.AllVoters()), name) {
 			silent = append(silent, name)
 		} else if p != nil && max(p.Version, p.Later, p.Waiting) > t.Version {
-			return fmt.Errorf("this could go back on a roster change: %s", laterNote(max(p.Version, p.Later, p.Waiting), name, t.Version))
+			return errors.New(laterNote(max(p.Version, p.Later, p.Waiting), name, t.Version))
 		}
 	}
 	if len(silent) > 0 {
@@ -43,10 +44,11 @@ func (l *Epochs) CheckWaiver(heard map[string]*Progress) error {
 	return nil
 }
 
+// laterNote must fit the 300 characters of a refusal that a command prints.
 func laterNote(later uint32, at string, known uint32) string {
 	return fmt.Sprintf("version %d is installed at %s, and the data folders end at version %d. "+
-		"If any change since then took over, start a relay that remembers it, or else run `tollgate roster refound --from FILE` with the last roster that did, as docs/recovery.md describes. "+
-		"Only if none ever took over, run `tollgate roster withdraw` there first", later, at, known)
+		"If no change ever took over, run `tollgate roster withdraw` there first. "+
+		"If one did, and no relay remembers it, run `tollgate roster refound` as docs/recovery.md describes", later, at, known)
 }
 
 func (l *Epochs) rootlessNote() string {

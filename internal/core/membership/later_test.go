@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,4 +28,9 @@ func TestOnlyASuccessorWhoseFirstSlotIsDistantCannotHaveTakenOver(t *testing.T) 
 		l.now.Wall = 100e9
 		require.Equal(t, version > 1, l.Progress(l.now).Later > 0)
 	}
+}
+
+func TestARefusedWaiverNamesBothRemediesInWhatACommandPrints(t *testing.T) {
+	err := start(t, Config{Installed: fileOf(1)}).CheckWaiver(map[string]*Progress{"kestrel-operations-eu-west-1": {Later: 12}})
+	require.Regexp(t, "roster withdraw.*roster refound.*describes$", fmt.Sprintf("%.300s", err))
 }

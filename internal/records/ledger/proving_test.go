@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
@@ -180,4 +182,39 @@ func TestABidThatAQuorumHasDroppedAsCorruptLeavesNoShortList(t *testing.T) {
 	}
 	n.requireRefused(auction.Expired, inSlot(950))
 	require.Empty(t, n.find(Received, inSlot(951)))
+}
+
+// emptyWhileFounding starts some voters on empty folders, before their first roster's found_by.
+func (n aging) emptyWhileFounding(ids ...roster.RelayID) {
+	for _, id := range ids {
+		n.start(id, n.t.TempDir())
+		r := n.relays[id]
+		r.config.Copied, r.config.MayBeFounding = true, true
+		require.NoError(n, r.openUnseen())
+	}
+	for _, id := range ids {
+		n.relays[id].refill(n.Context())
+	}
+}
+
+func TestEmptyFoldersAreANewNetworkUnlessAVoterHasARecord(t *testing.T) {
+	n := aging{newNetwork(t), t, 0}
+	n.emptyWhileFounding(0, 1, 2)
+	require.Empty(t, n.find(Received, inSlot(950)))
+
+	n.record()
+	n.bid(closedSlot+1, 0, 10, 0, 1)
+	n.emptyWhileFounding(0, 1)
+	n.requireRefused(auction.Expired, inSlot(closedSlot+1))
+}
+
+func TestANetworkThatLosesEveryDiskJustAfterItsFoundingListsNoLostSlot(t *testing.T) {
+	n := newAging(t, 0)
+	n.record()
+	n.emptyWhileFounding(0, 1, 2)
+	var breach error
+	if rows, err := n.relays[0].Find(t.Context(), slotQuery(950)); err == nil {
+		breach = fmt.Errorf("it lists %d of 3 bids", len(rows))
+	}
+	knownbug.Expect(t, "K15", breach)
 }
