@@ -36,11 +36,16 @@ func (r *Relay) gloasWelcome(host string) dataapi.Gloas {
 func (r *Relay) look(question delivery.Look) {
 	r.beacon.Look(question.Slot, question.Known, question.Support, func(held beacon.Held) {
 		sighting := delivery.Sighting{Slot: question.Slot, Root: held.Root, Supported: held.Supported, Enveloped: held.Enveloped, Everywhere: held.Everywhere}
+		if proposer, known := r.ProposerOf(question.Slot, held.Proposer); known {
+			sighting.Proposer = &proposer
+		}
 		if held.Block != nil && r.noteSeller(held.Block) {
 			unthrottled := func(_ context.Context, check func() error) error { return check() }
 			signed, err := r.authenticate(context.Background(), held.Block, unthrottled)
 			if err = cmp.Or(err, held.Block.CheckRules(r.network, r.network.Rules())); err != nil {
-				r.followed(held.Block.Slot, held.Block.BlockHash, err)
+				if r.followed(held.Block.Slot, held.Block.BlockHash, err); sighting.Proposer != nil {
+					r.Signed(held.Block, *sighting.Proposer)
+				}
 				return
 			}
 			sighting.Block, sighting.Doubted = &signed, r.rules.Check(context.Background(), held.Block) != nil

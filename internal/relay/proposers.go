@@ -18,6 +18,8 @@ import (
 
 const publishLimit = 3 * time.Second
 
+var startedAt = time.Now()
+
 // Network implements serve.Backend.
 func (r *Relay) Network() *eth.Network { return r.network }
 
@@ -47,7 +49,9 @@ func (r *Relay) Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool
 	start := time.Now()
 	signed, err := r.authenticate(ctx, block, throttle)
 	if err == nil {
-		err = r.rules.Check(ctx, block)
+		if err = r.rules.Check(ctx, block); err != nil {
+			r.Signed(block, signed.Proposer) // nodes that lack the rule would take it
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -84,11 +88,37 @@ func (r *Relay) authenticate(ctx context.Context, block *eth.SignedBlock, thrott
 		return delivery.SignedBlock{}, err
 	}
 	if block.Fork >= eth.Gloas {
-		err = r.onChain.CheckOwnBid(block)
+		if err := r.onChain.CheckOwnBid(block); err != nil {
+			r.Signed(block, proposer)
+			return delivery.SignedBlock{}, err
+		}
 	}
-	return delivery.SignedBlock{
-		Key: keys[0], Twins: keys[1:], Proposer: proposer, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ(), Worth: block.Worth(),
-	}, err
+	signed := delivery.SignedBlock{Key: block.Key(), Proposer: proposer, BlockHash: block.BlockHash, Seal: block.Seal, Root: block.Root, Bytes: block.SSZ(), Worth: block.Worth()}
+	if signed.Unannounced = len(keys) == 0; !signed.Unannounced {
+		signed.Key, signed.Twins = keys[0], keys[1:]
+	}
+	return signed, nil
+}
+
+// ProposerOf implements serve.Auctions.
+func (r *Relay) ProposerOf(slot auction.Slot, index uint64) (auction.PublicKey, bool) {
+	for _, duty := range r.beacon.Duties() {
+		if duty.Slot == slot && duty.Index == index {
+			return duty.Proposer, true
+		}
+	}
+	return auction.PublicKey{}, false
+}
+
+// Signed implements serve.Auctions.
+func (r *Relay) Signed(block *eth.SignedBlock, proposer auction.PublicKey) {
+	r.driver.step(node.Signed{Slot: block.Slot, Proposer: proposer, Root: block.Root})
+}
+
+// MayHaveMissed implements serve.Auctions.
+func (r *Relay) MayHaveMissed(slot auction.Slot) bool {
+	now := r.wallClock()
+	return r.network.SlotAt(now) <= slot && slot <= r.network.SlotAt(now.Add(-time.Since(startedAt)))+1
 }
 
 // Announced implements serve.Auctions.
@@ -130,8 +160,9 @@ func (r *Relay) tryPublish(job delivery.Publish) (auction.Verdict, string) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), publishLimit)
 	defer cancel()
+	within := min(job.By-r.networkTime().Sub(r.network.GenesisTime), time.Hour)
 	if c.block.Fork >= eth.Gloas {
-		return r.beacon.PublishEnvelope(ctx, c.block, c.ssz, job.By-r.networkTime().Sub(r.network.GenesisTime), job.Supported)
+		return r.beacon.PublishEnvelope(ctx, c.block, c.ssz, within, job.Supported)
 	}
-	return r.beacon.Publish(ctx, c.block.Fork, c.block.Root, c.ssz)
+	return r.beacon.Publish(ctx, c.block.Fork, c.block.Root, c.ssz, within)
 }

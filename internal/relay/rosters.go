@@ -66,6 +66,9 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 		Key: r.setup.Self.PeerKey, Installed: r.rosterFile.Load().File(), Read: directory.Read, Offers: r.setup.Relay.Offers(),
 		Saved: found.Records, Checkpoint: found.Checkpoint, Filling: r.tables.Filling, Forgot: r.tables.Forgot,
 	}
+	var whole bool
+	c.Node.Sales, whole = r.sales().Load()
+	c.Node.SalesLost = !whole
 	if chain.Current > 0 { // or else the chain may not have begun
 		c.Node.ChainSlot = chain.Current + 1
 	}

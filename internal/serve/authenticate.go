@@ -27,17 +27,25 @@ type Auctions interface {
 	Network() *eth.Network
 	// Announced returns the attributes of every auction for a key's slot and parent.
 	Announced(auction.Key) []*eth.Attributes
+	// ProposerOf returns the key of a validator, if the duties give it a slot.
+	ProposerOf(slot auction.Slot, index uint64) (auction.PublicKey, bool)
+	// Signed hears of a block that such a validator has signed, and that fits no auction so far.
+	Signed(*eth.SignedBlock, auction.PublicKey)
+	// MayHaveMissed reports whether a slot's auctions can have been announced before this run began.
+	MayHaveMissed(auction.Slot) bool
 	// Leader returns the bid that would now be served for a key's slot and parent.
 	Leader(context.Context, auction.Key) (*auction.Bid, error)
 }
 
 // Authenticate returns the auctions whose attributes a block has, and whose proposer signed it. There can be several,
 // since a Gloas block does not show its withdrawals. It checks signatures through throttle.
+// It returns no auction if the relay has started too late to hear any, since every relay may have.
 func Authenticate(ctx context.Context, auctions Auctions, block *eth.SignedBlock, throttle web.Throttle) (proposer auction.PublicKey, keys []auction.Key, err error) {
-	start, nextDoubt := time.Now(), auctionPatience
+	start, nextDoubt, checked := time.Now(), auctionPatience, false
 	misfits := func(a *eth.Attributes) bool { return block.Fits(a) != nil }
 	for poll := firstPoll; ; poll = min(2*poll, lastPoll) {
-		fitting := slices.DeleteFunc(auctions.Announced(block.Key()), misfits)
+		announced := auctions.Announced(block.Key())
+		unheard, fitting := len(announced) == 0, slices.DeleteFunc(announced, misfits)
 		for _, a := range fitting {
 			if err = throttle(ctx, func() error { return block.Verify(auctions.Network(), a.Proposer) }); err == nil {
 				return a.Proposer, keysOf(fitting, a.Proposer), nil
@@ -45,6 +53,14 @@ func Authenticate(ctx context.Context, auctions Auctions, block *eth.SignedBlock
 		}
 		if err != nil {
 			return proposer, nil, err
+		}
+		if onDuty, known := auctions.ProposerOf(block.Slot, block.ProposerIndex); known && !checked {
+			checked = true
+			if throttle(ctx, func() error { return block.Verify(auctions.Network(), onDuty) }) == nil {
+				if auctions.Signed(block, onDuty); unheard && auctions.MayHaveMissed(block.Slot) {
+					return onDuty, nil, nil
+				}
+			}
 		}
 		if left := nextDoubt - time.Since(start); left > 0 && wait.For(ctx, min(poll, left)) {
 			continue

@@ -22,6 +22,9 @@ type announced struct {
 	leader     *auction.Bid
 	// stale is set if it has no word from a quorum until then.
 	stale bool
+	// signed, if set, has it know the duties, and takes the blocks that fit no auction.
+	signed    *[]auction.Hash
+	restarted bool
 }
 
 func (a announced) Network() *eth.Network { return a.network }
@@ -32,6 +35,16 @@ func (a announced) Announced(auction.Key) []*eth.Attributes {
 	}
 	return append([]*eth.Attributes{}, a.attributes...)
 }
+
+func (a announced) ProposerOf(_ auction.Slot, index uint64) (auction.PublicKey, bool) {
+	return ethtest.Validator(int(index)).Public(), a.signed != nil
+}
+
+func (a announced) Signed(block *eth.SignedBlock, _ auction.PublicKey) {
+	*a.signed = append(*a.signed, block.Root)
+}
+
+func (a announced) MayHaveMissed(auction.Slot) bool { return a.restarted }
 
 func (a announced) Leader(context.Context, auction.Key) (*auction.Bid, error) {
 	if a.stale && time.Now().Before(a.at) {
@@ -81,7 +94,7 @@ func TestAuthenticate(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				relay := announced{network, c.attributes, time.Now().Add(c.after), c.leader, c.stale}
+				relay := announced{network: network, attributes: c.attributes, at: time.Now().Add(c.after), leader: c.leader, stale: c.stale}
 				_, keys, err := serve.Authenticate(t.Context(), relay, block, func(_ context.Context, check func() error) error { return check() })
 				if c.want == "" {
 					require.NoError(t, err)
@@ -94,6 +107,31 @@ func TestAuthenticate(t *testing.T) {
 			})
 		})
 	}
+
+	t.Run("by the duties alone", func(t *testing.T) {
+		forged := header.SignBlock(network, right)
+		forged.Sign(network, ethtest.Builder(0))
+		forgery, err := eth.ParseBlindedBlock(network, forged.SSZ(), true)
+		require.NoError(t, err)
+		for _, c := range []struct {
+			relay           announced
+			block           *eth.SignedBlock
+			noted, accepted bool
+		}{
+			{announced{restarted: true}, block, true, true},
+			{announced{restarted: true}, forgery, false, false},
+			{announced{restarted: true, attributes: otherRoot}, block, true, false},
+			{announced{}, block, true, false},
+		} {
+			synctest.Test(t, func(t *testing.T) {
+				c.relay.network, c.relay.signed = network, new([]auction.Hash)
+				_, keys, err := serve.Authenticate(t.Context(), c.relay, c.block, func(_ context.Context, check func() error) error { return check() })
+				require.Empty(t, keys)
+				require.Equal(t, c.accepted, err == nil)
+				require.Equal(t, c.noted, len(*c.relay.signed) == 1)
+			})
+		}
+	})
 }
 
 func TestAGloasBlockFitsEveryAuctionOfItsProposerThatDiffersOnlyInWithdrawals(t *testing.T) {

@@ -50,7 +50,7 @@ func (i importer) feed() *feed {
 func publishOnce(t *testing.T, client *Client) auction.Verdict {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
-	verdict, _ := client.Publish(ctx, eth.Fulu, publishedRoot, []byte("block"))
+	verdict, _ := client.Publish(ctx, eth.Fulu, publishedRoot, []byte("block"), time.Minute)
 	return verdict
 }
 

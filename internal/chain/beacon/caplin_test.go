@@ -52,7 +52,7 @@ func TestCaplinIsSentNoBlockUnlessAllowed(t *testing.T) {
 		_, caplin := startNode(t, plan, chain.ServerOptions{Caplin: true})
 		w, blocks := counted(caplin, "/eth/v2/beacon/blocks")
 		requireWithheld := func(client *Client) {
-			verdict, detail := client.Publish(t.Context(), eth.Fulu, auction.Hash{1}, []byte("block"))
+			verdict, detail := client.Publish(t.Context(), eth.Fulu, auction.Hash{1}, []byte("block"), time.Minute)
 			require.Equal(t, auction.Unreachable, verdict)
 			require.Contains(t, detail, ErrNoValidation.Error())
 			require.Zero(t, blocks.Load())
@@ -66,7 +66,7 @@ func TestCaplinIsSentNoBlockUnlessAllowed(t *testing.T) {
 		neverFollowed := &Client{feeds: []*feed{newFeed(w.node())}}
 		requireWithheld(neverFollowed)
 		neverFollowed.AllowUnsafePublishing()
-		neverFollowed.Publish(t.Context(), eth.Fulu, auction.Hash{1}, []byte("block"))
+		neverFollowed.Publish(t.Context(), eth.Fulu, auction.Hash{1}, []byte("block"), time.Minute)
 		require.EqualValues(t, 1, blocks.Load())
 	})
 }

@@ -37,7 +37,7 @@ func (n *node) give(ctx context.Context, fork eth.Fork, root auction.Hash, block
 	if problem := n.whyNotPublish(ctx); problem != "" {
 		return auction.Unreachable, problem
 	}
-	verdict, detail := n.postBlock(ctx, fork, root, block)
+	verdict, detail := n.postBlock(ctx, fork, root, block, time.Now().Add(requestTimeout))
 	if verdict == auction.Dropped {
 		verdict = auction.Unproven // it had no payload
 	}
@@ -75,7 +75,7 @@ func (n *node) tookEnvelope(root auction.Hash) bool {
 // PublishEnvelope is Publish for Gloas: it gives the block, and then the envelope's SSZ contents, to each node that has yet to
 // take those. A node is sent them only if it holds the block within a time. If the block has the votes, it no longer matters what a node called it.
 func (c *Client) PublishEnvelope(ctx context.Context, block *eth.SignedBlock, contents []byte, within time.Duration, voted bool) (verdict auction.Verdict, detail string) {
-	start := time.Now()
+	by := time.Now().Add(within)
 	return c.publishPayload(ctx, block.Root, func(ctx context.Context, n *node) (auction.Verdict, string) {
 		if n.tookEnvelope(block.Root) {
 			return auction.Unreachable, "it has the envelope already"
@@ -85,13 +85,13 @@ func (c *Client) PublishEnvelope(ctx context.Context, block *eth.SignedBlock, co
 				return verdict, detail
 			}
 		}
-		if time.Since(start) > within {
+		if time.Now().After(by) {
 			return auction.Unreachable, "it took the block too late for an envelope"
 		}
-		verdict, detail := n.postEnvelope(ctx, block, contents, "consensus_and_equivocation")
+		verdict, detail := n.postEnvelope(ctx, block, contents, by, "consensus_and_equivocation")
 		// A node that has seen a rival refuses for good, and the stake pays for a block that stays without its envelope.
-		if verdict == auction.Rejected && voted && n.isUnbeatable(ctx, block) && time.Since(start) <= within {
-			return n.postEnvelope(ctx, block, contents, "consensus")
+		if verdict == auction.Rejected && voted && n.isUnbeatable(ctx, block) && !time.Now().After(by) {
+			return n.postEnvelope(ctx, block, contents, by, "consensus")
 		}
 		return verdict, detail
 	})
@@ -112,11 +112,11 @@ func (n *node) isUnbeatable(ctx context.Context, block *eth.SignedBlock) bool {
 	return sure
 }
 
-func (n *node) postEnvelope(ctx context.Context, block *eth.SignedBlock, contents []byte, validation string) (auction.Verdict, string) {
+func (n *node) postEnvelope(ctx context.Context, block *eth.SignedBlock, contents []byte, by time.Time, validation string) (auction.Verdict, string) {
 	header, p := sszHeader(block.Fork), payloadOf{root: block.Root, enveloped: true}
 	header.Set("Eth-Blob-Data-Included", "true")
 	return n.handOver(ctx, p, func(ctx context.Context) (auction.Verdict, string) {
-		return n.post(ctx, envelopesPath+"?broadcast_validation="+validation, header, contents, func(answer *statusError) auction.Verdict {
+		return n.post(ctx, envelopesPath+"?broadcast_validation="+validation, header, contents, by, func(answer *statusError) auction.Verdict {
 			return n.judgeEnvelope(ctx, p, answer)
 		})
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -16,9 +17,13 @@ import (
 // lookTimeout is how long a node has before it is asked again, so that one request that hangs does not use up the time to reveal a payload.
 const lookTimeout = time.Second
 
+// UnknownProposer is no validator's index.
+const UnknownProposer = math.MaxUint64
+
 // Held is the block that a node has on its chain for a slot.
 type Held struct {
-	Root auction.Hash
+	Root     auction.Hash
+	Proposer uint64
 	// Block is read from Gloas on, unless the caller knows it.
 	Block *eth.SignedBlock
 	// Supported is set if most votes are for it, or before Gloas if its payload is shown to be public.
@@ -41,7 +46,7 @@ func (c *Client) Look(slot auction.Slot, known []auction.Hash, support bool, fou
 			for _, root := range known {
 				if support && !n.tookEnvelope(root) && n.heard.exceeds(ballotOn(c.network, slot, root), majority) {
 					n.shown.Store(&root)
-					go found(Held{Root: root, Supported: true})
+					go found(Held{Root: root, Proposer: UnknownProposer, Supported: true})
 				}
 			}
 		}
@@ -77,7 +82,7 @@ func (n *node) look(network *eth.Network, slot auction.Slot, known []auction.Has
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	header, err := n.header(ctx, fmt.Sprint(slot))
-	if held.Root = header.root; err == nil && header.slot != slot {
+	if held.Root, held.Proposer = header.root, header.proposer; err == nil && header.slot != slot {
 		err = &statusError{status: http.StatusNotFound} // it gave the block before an empty slot
 	} else if err == nil && (slices.Contains(known, held.Root) || !network.InGloas(slot)) {
 		n.shown.Store(new(held.Root))

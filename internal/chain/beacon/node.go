@@ -105,6 +105,10 @@ func (n *node) respond(ctx context.Context, client *http.Client, method, path st
 		return nil, err
 	}
 	request.Header = header
+	return do(client, request)
+}
+
+func do(client *http.Client, request *http.Request) (*http.Response, error) {
 	response, err := client.Do(request)
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
 		return nil, withURL.Err

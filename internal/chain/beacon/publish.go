@@ -1,7 +1,7 @@
 package beacon
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -31,14 +31,15 @@ const (
 )
 
 // Publish sends a block's SSZ contents to every node, and returns as soon as one
-// has validated it and made it public. The sending outlives ctx. The detail explains any other verdict.
-func (c *Client) Publish(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte) (verdict auction.Verdict, detail string) {
+// has validated it and made it public. The sending outlives ctx, but no byte leaves after a time. The detail explains any other verdict.
+func (c *Client) Publish(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte, within time.Duration) (verdict auction.Verdict, detail string) {
+	by := time.Now().Add(within)
 	return c.publishPayload(ctx, root, func(ctx context.Context, n *node) (auction.Verdict, string) {
 		if problem := n.whyNotPublish(ctx); problem != "" {
 			return auction.Unreachable, problem
 		}
 		return n.handOver(ctx, payloadOf{root: root}, func(ctx context.Context) (auction.Verdict, string) {
-			return n.postBlock(ctx, fork, root, contents)
+			return n.postBlock(ctx, fork, root, contents, by)
 		})
 	})
 }
@@ -150,8 +151,8 @@ func (n *node) whyNotPublish(ctx context.Context) string {
 	return ""
 }
 
-func (n *node) postBlock(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte) (auction.Verdict, string) {
-	return n.post(ctx, publishPath, sszHeader(fork), contents, func(answer *statusError) auction.Verdict { return n.judge(ctx, root, answer) })
+func (n *node) postBlock(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte, by time.Time) (auction.Verdict, string) {
+	return n.post(ctx, publishPath, sszHeader(fork), contents, by, func(answer *statusError) auction.Verdict { return n.judge(ctx, root, answer) })
 }
 
 // whyUnreachable leaves out the host names that these errors quote.
@@ -170,18 +171,34 @@ func sszHeader(fork eth.Fork) http.Header {
 }
 
 // post takes a bare 200 as proof that the body has passed consensus's checks and is public, and leaves other answers to judge.
-func (n *node) post(ctx context.Context, path string, header http.Header, body []byte, judge func(*statusError) auction.Verdict) (auction.Verdict, string) {
-	response, err := n.open(ctx, http.MethodPost, path, header, bytes.NewReader(body))
+func (n *node) post(ctx context.Context, path string, header http.Header, body []byte, by time.Time, judge func(*statusError) auction.Verdict) (auction.Verdict, string) {
+	err := n.postBy(ctx, path, header, body, by)
 	if err == nil {
-		defer response.Close()
-		if text, unread := io.ReadAll(io.LimitReader(response, maxErrorSize)); unread == nil && isBare(text) {
-			return auction.Relayed, ""
-		}
-		err = &statusError{status: http.StatusOK, message: "a page that may be a proxy's"}
+		return auction.Relayed, ""
 	}
 	answer, ok := errors.AsType[*statusError](err)
 	if !ok {
 		return auction.Unreachable, whyUnreachable(err)
 	}
 	return judge(answer), err.Error()
+}
+
+// postBy returns nil only for a bare 200.
+func (n *node) postBy(ctx context.Context, path string, header http.Header, body []byte, by time.Time) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, n.base+path, nil)
+	if err != nil || time.Now().After(by) {
+		return cmp.Or(err, errTooLate)
+	}
+	request.Header, request.ContentLength = header, int64(len(body))
+	request, done := (&departure{by: by}).guard(request, body)
+	defer done()
+	response, err := do(n.http, request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if text, unread := io.ReadAll(io.LimitReader(response.Body, maxErrorSize)); unread != nil || !isBare(text) {
+		return &statusError{status: http.StatusOK, message: "a page that may be a proxy's"}
+	}
+	return nil
 }

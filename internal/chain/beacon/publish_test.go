@@ -100,7 +100,7 @@ func TestPublishVerdicts(t *testing.T) {
 			for _, node := range c.nodes {
 				client.feeds = append(client.feeds, node.feed(t))
 			}
-			verdict, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+			verdict, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"), time.Minute)
 			require.Equal(t, c.want, verdict)
 			if !verdict.IsPublic() && !c.nodes[0].silent {
 				require.Contains(t, detail, "the node's words")
@@ -115,7 +115,7 @@ func TestTheReasonForARejectionNamesNoAddress(t *testing.T) {
 	dead, err := newNode(stopped.URL)
 	require.NoError(t, err)
 	client := &Client{feeds: []*feed{new(publisher{status: 400, words: "no engine at http://el.internal:8551, 10.0.0.7:8551 or [fd00::7]:8551"}).feed(t), {node: dead}}}
-	_, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+	_, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"), time.Minute)
 	require.Contains(t, detail, "node 2: it cannot be reached")
 	require.Contains(t, detail, "no engine at")
 	require.NotRegexp(t, `127\.0|el\.internal|10\.0|fd00`, detail)
@@ -124,10 +124,10 @@ func TestTheReasonForARejectionNamesNoAddress(t *testing.T) {
 func TestAnEquivocationDoesNotBecomeADuplicate(t *testing.T) {
 	node := &publisher{status: 400, words: "equivocation", held: heldOnChain}
 	client := &Client{feeds: []*feed{node.feed(t)}}
-	client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+	client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"), time.Minute)
 
 	node.status, node.words = 202, "duplicate block"
-	verdict, _ := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+	verdict, _ := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"), time.Minute)
 	require.Equal(t, auction.Unproven, verdict)
 }
 
@@ -145,7 +145,7 @@ func TestAProxysPageIsNoBroadcast(t *testing.T) {
 		}))
 		node, err := newNode(proxy.URL)
 		require.NoError(t, err)
-		verdict, _ := (&Client{feeds: []*feed{{node: node}}}).Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+		verdict, _ := (&Client{feeds: []*feed{{node: node}}}).Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"), time.Minute)
 		proxy.Close()
 		require.Equal(t, auction.Unreachable, verdict, status)
 	}
@@ -162,7 +162,7 @@ func TestANodeThatHasNotNamedItsClientVouchesForNothing(t *testing.T) {
 		require.False(t, f.node.provesPublic(header{root: publishedRoot, canonical: true}))
 
 		f.node.http = sound
-		verdict, _ := (&Client{feeds: []*feed{f}}).Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+		verdict, _ := (&Client{feeds: []*feed{f}}).Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"), time.Minute)
 		require.Equal(t, auction.Unproven, verdict)
 	}
 }
@@ -172,7 +172,7 @@ func TestAHungNodeDoesNotHoldBackAnothersBlame(t *testing.T) {
 		hung := &wire{handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })}
 		client := &Client{feeds: []*feed{new(publisher{status: 400, words: "RejectedByExecutionEngine"}).feed(t), newFeed(hung.node())}}
 		start := time.Now()
-		verdict, _ := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+		verdict, _ := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"), time.Minute)
 		require.Equal(t, auction.InvalidPayload, verdict)
 		require.Less(t, time.Since(start), time.Second)
 		time.Sleep(requestTimeout)
@@ -189,7 +189,7 @@ func TestABlockDoesNotWaitForANodeToNameItsClient(t *testing.T) {
 		})}
 		client := &Client{feeds: []*feed{newFeed(slow.node())}}
 		for _, want := range []auction.Verdict{auction.Unreachable, auction.Relayed} {
-			verdict, _ := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+			verdict, _ := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"), time.Minute)
 			require.Equal(t, want, verdict)
 		}
 	})
@@ -197,7 +197,7 @@ func TestABlockDoesNotWaitForANodeToNameItsClient(t *testing.T) {
 
 func TestCaplinIsKnownUnderAnotherName(t *testing.T) {
 	client := &Client{feeds: []*feed{new(publisher{status: 200, client: "a fork of Caplin"}).feed(t)}}
-	verdict, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("an invalid block"))
+	verdict, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("an invalid block"), time.Minute)
 	require.Equal(t, auction.Unreachable, verdict)
 	require.Contains(t, detail, ErrNoValidation.Error())
 }

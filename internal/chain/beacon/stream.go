@@ -2,7 +2,6 @@ package beacon
 
 import (
 	"context"
-	"crypto/tls"
 	"io"
 	"math"
 	"net"
@@ -35,10 +34,7 @@ func (n *node) openEvents(ctx context.Context, path string) (stream io.ReadClose
 // withSocket has a request for a stream name its socket, before any answer comes.
 func withSocket(ctx context.Context, name func(*eventSocket)) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-		if secure, ok := got.Conn.(*tls.Conn); ok {
-			got.Conn = secure.NetConn()
-		}
-		socket, _ := got.Conn.(*eventSocket)
+		socket, _ := beneathTLS(got.Conn).(*eventSocket)
 		name(socket)
 	}})
 }

@@ -9,3 +9,9 @@ func unread(fd uintptr) (bytes int64, ended bool) {
 	n, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NREAD)
 	return int64(n), poll[0].Revents&^unix.POLLIN != 0
 }
+
+// unsent returns how many bytes that were written to a socket its peer has yet to acknowledge.
+func unsent(fd uintptr) int {
+	n, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_NWRITE)
+	return n
+}

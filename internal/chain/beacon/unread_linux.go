@@ -17,3 +17,9 @@ func unread(fd uintptr) (bytes int64, ended bool) {
 	}
 	return int64(n), poll.Revents&^unix.POLLIN != 0
 }
+
+// unsent returns how many bytes that were written to a socket its peer has yet to acknowledge.
+func unsent(fd uintptr) int {
+	n, _ := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
+	return n
+}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,7 +34,7 @@ func TestAnUnknownClientIsSentNoBlockUnlessItIsTrusted(t *testing.T) {
 	} {
 		client, blocks := takesAnything(version)
 		client.TrustClients([]string{"Friend", "Caplin"})
-		_, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("an invalid block"))
+		_, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("an invalid block"), time.Minute)
 		require.Contains(t, detail, problem)
 		require.Equal(t, problem == "", blocks.Load() == 1, version)
 	}
@@ -53,7 +54,7 @@ func TestALodestarThatSkipsSignaturesIsSentNoBlock(t *testing.T) {
 		t.Run(version, func(t *testing.T) {
 			client, blocks := takesAnything(version)
 			for sent := range 2 { // before and after its name is known
-				verdict, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+				verdict, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"), time.Minute)
 				if safe {
 					require.Equal(t, auction.Relayed, verdict)
 					require.EqualValues(t, sent+1, blocks.Load())
@@ -81,13 +82,13 @@ func TestANodeBehindAProxyThatDropsQueriesIsSentNoBlock(t *testing.T) {
 		client, viewAt := follow(t, w)
 
 		viewAt(plan.Slot(2).Start)
-		_, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+		_, detail := client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"), time.Minute)
 		require.Zero(t, blocks.Load())
 		require.Contains(t, detail, errLosesQueries.Error())
 
 		mended.Store(true)
 		viewAt(plan.Slot(3).Start)
-		client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"))
+		client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"), time.Minute)
 		require.EqualValues(t, 1, blocks.Load())
 	})
 }

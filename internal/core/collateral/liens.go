@@ -97,7 +97,7 @@ func (k *Keeper) Liened(job Lien, onDisk bool, sinceRefill time.Duration) {
 		l.stage, l.held = unwritten, nil // it is kept, since the list obeys it until it is discharged
 	case job.ToQuorum:
 		l.stage = confirmed
-	case sinceRefill < host.VoteExpiry: // that voter may have lost a lien whose vote still counts
+	case sinceRefill < k.KeptExpiry(): // that voter may have lost a lien whose vote still counts
 		k.write(l, true)
 	default:
 		l.stage = synced

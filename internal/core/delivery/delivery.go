@@ -83,6 +83,11 @@ func (d *Deliverer) Deliver(id host.RequestID, signed SignedBlock, reveal bool, 
 	}
 }
 
+// Signed takes in a block that bears its proposer's signature, and is not for this network to deliver.
+func (d *Deliverer) Signed(slot auction.Slot, proposer auction.PublicKey, root auction.Hash) {
+	d.NoteSigned(env.Turn{Slot: slot, Proposer: proposer}, root, true)
+}
+
 // ReadBack starts on a builder's request for its own bid.
 func (d *Deliverer) ReadBack(request host.RequestID, slot auction.Slot, blockHash auction.Hash, builder auction.PublicKey, nth int) {
 	if d.Reader.ReadBack(request, slot, blockHash, builder, nth) {

@@ -45,6 +45,8 @@ type soundNode struct{}
 
 func (soundNode) Vote(auction.Slot) bool { return true }
 
+func (soundNode) MayHasten(auction.Slot) bool { return true }
+
 func (soundNode) Vouches(auction.Slot) bool { return true }
 
 func (soundNode) Witnessed(auction.Slot) bool { return true }
@@ -234,12 +236,14 @@ func TestAFetchGoesTheWayThatTheQuestionWent(t *testing.T) {
 func TestClaimsMergeInAnyOrder(t *testing.T) {
 	one, other := message.Claimed{Roots: []auction.Hash{{1}}}, message.Claimed{Roots: []auction.Hash{{2}}}
 	published := message.Claimed{Roots: one.Roots, Published: true}
+	merged := published
+	merged.Contested = true
 	for _, order := range [][]message.Claimed{{one, other, published}, {other, published, one}, {published, one, other}} {
 		b := newBench()
 		for _, claim := range order {
 			b.MergeClaim(claim)
 		}
-		require.Equal(t, []message.Claimed{published}, b.Claims())
+		require.Equal(t, []message.Claimed{merged}, b.Claims())
 	}
 }
 

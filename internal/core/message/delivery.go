@@ -145,7 +145,7 @@ type Claimed struct {
 	Roots    []auction.Hash
 	// Published is set once a beacon node has validated and broadcast a block, which is then the only one listed.
 	Published bool
-	// Contested is set, from Gloas on, once a relay has had two of the proposer's blocks in hand.
+	// Contested is set once the proposer is known to have signed two blocks.
 	Contested bool
 	// Imported are the blocks whose payloads a beacon node has executed and kept.
 	Imported []auction.Hash
@@ -155,6 +155,8 @@ type Claimed struct {
 	Sales []Sale
 	// Cleared is set once a node has found a fault in the suspects' block that is not theirs.
 	Cleared bool
+	// Signed has a block that the proposer has signed, while none is claimed and no second is known.
+	Signed []auction.Hash `level:"9"`
 }
 
 // Suspect is a builder whose block may be invalid.

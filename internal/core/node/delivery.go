@@ -8,7 +8,16 @@ import (
 // forDelivery implements delivery.Node.
 type forDelivery struct{ n *Node }
 
-func (v forDelivery) Vote(slot auction.Slot) bool      { return v.n.vote(slot) }
+func (v forDelivery) Vote(slot auction.Slot) bool {
+	may := v.n.recovery.MayClaim(slot) && v.n.handover.MayVote(slot)
+	if may {
+		v.n.handover.Voted(slot)
+		v.n.outdateCheckpoint()
+	}
+	return may
+}
+
+func (v forDelivery) MayHasten(slot auction.Slot) bool { return v.n.recovery.MayHasten(slot) }
 func (v forDelivery) Vouches(slot auction.Slot) bool   { return v.n.recovery.Floor() <= slot }
 func (v forDelivery) Witnessed(slot auction.Slot) bool { return v.n.witnessed(slot) }
 func (v forDelivery) Inherited(slot auction.Slot) bool { return v.n.handover.Earlier(slot) }

@@ -74,6 +74,8 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 		n.delivery.Served(e.Bid)
 	case Deliver:
 		n.delivery.Deliver(e.Request, e.Block, e.Reveal, e.Transit)
+	case Signed:
+		n.delivery.Signed(e.Slot, e.Proposer, e.Root)
 	case Liened:
 		n.collateral.Liened(e.Lien, e.Synced, e.SinceRefill)
 	case Sighted:
@@ -203,6 +205,13 @@ type Deliver struct {
 }
 
 func (e Deliver) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Block.Key.Slot }
+
+// Signed is a block that bears its proposer's signature, and will not be delivered.
+type Signed struct {
+	Slot     auction.Slot
+	Proposer auction.PublicKey
+	Root     auction.Hash
+}
 
 // Liened reports how a Lien went.
 type Liened struct {

@@ -66,6 +66,9 @@ type Config struct {
 	ChainSlot auction.Slot
 	// Saved is what the disk holds.
 	Saved Durable
+	// Sales are the claims that earlier runs synced, and SalesLost is set if some may be missing.
+	Sales     []delivery.KeptSale
+	SalesLost bool
 	// LaterInstalled says that the operator has installed a later version of the roster.
 	LaterInstalled bool
 	// FoundBy is the last slot from which voters that all have empty disks may begin by themselves.
@@ -148,6 +151,10 @@ func New(config Config, now Time) *Node {
 		MayBePledged: n.mayBePledged, PledgeFailed: n.collateral.Failed,
 		WhyNotTake: func(bid auction.Bid) *auction.Refusal { return n.grounds(&bid).WhyNotTake(&bid) },
 	})
+	n.delivery.Reload(config.Sales, config.Saved.Recovery.Slot)
+	if config.SalesLost {
+		n.recovery.LoseClaims()
+	}
 	return n
 }
 

@@ -91,9 +91,9 @@ func (r *Recovery) concludeProbe() {
 		if r.mostForgot() && p.waivedAt == never {
 			p.waivedAt = r.host.Now // or the rest, who start afresh with it, would now take it for one that remembers
 		}
-		r.lowerFloor(r.firstUnsold())
+		r.lowerOwnFloor(r.firstUnsold())
 	case p.over && r.newest()+farAhead < r.floor && r.firstUnsold()+farAhead < r.floor:
-		r.lowerFloor(r.firstUnsold()) // or clocks that were an hour ahead for a moment would cost an hour
+		r.lowerOwnFloor(r.firstUnsold()) // or clocks that were an hour ahead for a moment would cost an hour
 	}
 }
 

@@ -44,6 +44,10 @@ type Record struct {
 	Witness bool
 	// Slot is the highest that the voter may vote in.
 	Slot auction.Slot
+	// Hasty is the highest slot in which it may vote for a signed block before that vote is synced, and
+	// ClaimsFrom the first of which the disk has lost no vote that was. See claims.go.
+	Hasty      auction.Slot `json:",omitempty"`
+	ClaimsFrom auction.Slot `json:",omitempty"`
 	// Highest is the highest Slot saved under any roster, and Peers the highest that each voter has reported, in roster order.
 	Highest auction.Slot `json:",omitempty"`
 	Peers   []auction.Slot
@@ -95,12 +99,15 @@ type Recovery struct {
 	chainSlot auction.Slot
 	startedAt time.Duration
 
-	floor auction.Slot
-	// record is what the voter knows, and saved what its disk does.
-	record, saved Record
-	marks         *Marks
-	// savingSince is when the disk last kept up, or made progress.
-	savingSince time.Duration
+	// ownFloor is the lowest floor that owes nothing to what a quorum vouches for.
+	floor, ownFloor auction.Slot
+	// record is what the voter knows, saved what its disk does, and found what that did as the run began.
+	record, saved, found Record
+	marks                *Marks
+	// unsavedLoss is set until a loss of claims is on its way to the disk.
+	unsavedLoss bool
+	// savingSince is when the disk last kept up, or made progress, and saveTook how long it last took to.
+	savingSince, saveTook time.Duration
 
 	probe     probe
 	nextProbe time.Duration
@@ -117,7 +124,7 @@ type Recovery struct {
 // New starts a recovery. The marks are those of the relay's other rosters, or nil if it has none.
 func New(h *host.Host, node Node, saved Record, marks *Marks, chainSlot auction.Slot) *Recovery {
 	r := &Recovery{
-		host: h, node: node, chainSlot: chainSlot, startedAt: h.Now, floor: NoFloor, record: saved, saved: saved, marks: cmp.Or(marks, NewMarks()),
+		host: h, node: node, chainSlot: chainSlot, startedAt: h.Now, floor: NoFloor, ownFloor: NoFloor, record: saved, saved: saved, found: saved, marks: cmp.Or(marks, NewMarks()),
 		probe: newProbe(), nextProbe: h.Now, vouched: map[roster.RelayID]auction.Slot{}, notInForceAt: never,
 	}
 	r.marks.Merge(h.Roster, saved)
@@ -145,10 +152,21 @@ func (r *Recovery) MayVote(slot auction.Slot) bool {
 
 // Stuck says in which of the two newest slots the disk keeps this voter from voting.
 func (r *Recovery) Stuck() message.Abilities {
-	if r.saved.Slot == r.record.Slot || r.host.Now-r.savingSince <= savePatience {
-		return 0
+	stuck := r.sitsOut()
+	if r.host.Now-r.savingSince <= savePatience {
+		return stuck
 	}
-	return message.StuckIn(r.record.Slot) | message.StuckIn(max(r.saved.Slot+1, r.record.Slot-1))
+	if r.saved.Hasty != r.record.Hasty {
+		stuck |= message.StuckIn(r.record.Hasty)
+	}
+	if r.saved.Slot != r.record.Slot {
+		stuck |= message.StuckIn(r.record.Slot) | message.StuckIn(max(r.saved.Slot+1, r.record.Slot-1))
+	}
+	return stuck
+}
+
+func (r *Recovery) isSaving() bool {
+	return r.saved.Slot != r.record.Slot || r.saved.Hasty != r.record.Hasty
 }
 
 // Untouched returns a slot from which on this voter has never voted, once it has a floor.
@@ -245,12 +263,18 @@ func (r *Recovery) noteVouched(peer roster.RelayID, floor auction.Slot) {
 func (r *Recovery) NotInForceAt(at time.Duration) {
 	r.notInForceAt = max(r.notInForceAt, at)
 	if at >= r.startedAt && r.host.Self.Voter {
-		r.lowerFloor(0)
+		r.lowerOwnFloor(0)
 	}
 }
 
 // Predates reports whether this run is known to have begun before the roster took over.
 func (r *Recovery) Predates() bool { return r.notInForceAt >= r.startedAt }
+
+// lowerOwnFloor takes a slot from which on no earlier run has voted.
+func (r *Recovery) lowerOwnFloor(to auction.Slot) {
+	r.ownFloor, r.record.ClaimsFrom = min(r.ownFloor, to), min(r.record.ClaimsFrom, to)
+	r.lowerFloor(to)
+}
 
 func (r *Recovery) lowerFloor(to auction.Slot) {
 	if to < r.floor {
@@ -263,15 +287,20 @@ func (r *Recovery) lowerFloor(to auction.Slot) {
 // which was put back stays behind what peers remember until they have been asked.
 // A floor ahead of the chain may rest on wrong clocks, and so makes no witness yet.
 func (r *Recovery) Save() {
-	if newest := r.newest(); r.floor != NoFloor && (newest > r.record.Slot || !r.record.Witness && r.floor <= newest+1) {
-		if r.saved.Slot == r.record.Slot {
+	if r.floor == NoFloor {
+		return
+	}
+	newest, hasty := r.newest(), r.hasteDue()
+	if newest > r.record.Slot || hasty > r.record.Hasty || !r.record.Witness && r.floor <= newest+1 || r.unsavedLoss {
+		if !r.isSaving() {
 			r.savingSince = r.host.Now
 		}
 		if !r.record.Witness {
 			r.Renew()
+			r.record.ClaimsFrom = min(r.ownFloor, max(newest, r.heardOf)+1)
 		}
-		r.record.Slot, r.record.Witness = newest, r.record.Witness || r.floor <= newest+1
-		r.record.LostBids = r.record.LostBids && !r.record.Witness
+		r.record.Slot, r.record.Hasty, r.record.Witness = newest, hasty, r.record.Witness || r.floor <= newest+1
+		r.record.LostBids, r.unsavedLoss = r.record.LostBids && !r.record.Witness, false
 		r.host.Emit(Save{Record: r.marks.Onto(r.host.Roster, r.record)})
 	}
 }
@@ -288,6 +317,9 @@ func (r *Recovery) Renew() { r.marks.own = max(r.marks.own, r.newest(), r.heardO
 // Saved reports that a record is synced to disk.
 func (r *Recovery) Saved(record Record) {
 	host.Assert(r.saved.Slot <= record.Slot && record.Slot <= r.record.Slot, "the slot on disk only rises, and only when asked")
+	if r.isSaving() {
+		r.saveTook = r.host.Now - r.savingSince
+	}
 	r.saved, r.marks.own = record, max(r.marks.own, record.Slot)
 	r.savingSince = r.host.Now
 	r.node.Recovered()

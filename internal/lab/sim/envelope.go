@@ -82,12 +82,14 @@ func (p *process) look(question delivery.Look) {
 		return
 	case public != nil && int(p.ID) < len(public.heldAt) && public.heldAt[p.ID] <= w.now:
 		sighting.Root, sighting.Supported = public.Root, question.Support && public.votesAt <= w.now
+		sighting.Proposer = &public.Proposer
 		sighting.Enveloped = slices.Contains(public.takenBy, p)
 		if !slices.Contains(question.Known, public.Root) {
 			sighting.Block, sighting.Doubted = new(w.authenticated(public.block)), public.doubted
 		}
 	case !w.inGloas(question.Slot) && released != nil && released.broadcast && !released.badPayload && released.broadcastAt+released.importTime <= w.now:
 		sighting.Root, sighting.Supported, sighting.Everywhere = released.Root, !released.unprovable, true
+		sighting.Proposer = &released.Proposer
 	default:
 		return
 	}

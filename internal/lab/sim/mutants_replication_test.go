@@ -43,7 +43,7 @@ var replicationMutants = []mutant{
 	},
 	{
 		"a vote expires", Fresh, "host/votes.go",
-		"return voted && now-at < VoteLifetime", "return voted && at <= now",
+		"return voted && now-at < lifetime", "return voted && at <= now",
 	},
 	{
 		"a deadline outranks the time of becoming visible", Fresh, "gossip/gossip.go",

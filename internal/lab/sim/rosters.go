@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/paxos"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/records/sales"
 )
 
 // OneRoster is the promise that a roster has one successor, and a slot one roster.
@@ -116,6 +117,7 @@ func (p *process) newEpochs() *membership.Epochs {
 			Grounds: p.grounds, TakesStake: w.takesStake,
 			ParentRootOf:   func(o auction.Opening) auction.Hash { return w.chain.on[o.Key].named },
 			BytesPerSecond: bytesPerSecond, ChainSlot: p.askSlotOnSale(), Seed: w.random.Uint64(), FoundBy: foundBy,
+			Sales: sales.Join(p.disk.sales), SalesLost: p.disk.salesLost,
 		},
 		Offers: p.offers, Installed: p.installed, Saved: p.disk.rosters, Checkpoint: p.checkpoint,
 		Read: func(document []byte) (*membership.File, error) { return w.fileOf(document), nil },

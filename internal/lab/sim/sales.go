@@ -158,3 +158,9 @@ func (w *world) demandValues(healed group) {
 		}
 	}
 }
+
+// loseSales reboots a voter, which then cannot read the sales that it has synced.
+func (w *world) loseSales(r *relay) {
+	w.stop(r, powerLoss, ms)
+	r.disk.sales, r.disk.salesLost = nil, true
+}

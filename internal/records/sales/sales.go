@@ -148,17 +148,29 @@ func (f Folder) earlier() map[string]delivery.KeptSale {
 
 // All returns each sale once, the oldest first.
 func (f Folder) All() []delivery.KeptSale {
+	sales, _ := f.Load()
+	return sales
+}
+
+// isSound reports whether a cell is as it was written, or has never been.
+func isSound(cell []byte) bool { return serialOf(cell) > 0 || len(bytes.TrimLeft(cell, " ")) == 0 }
+
+// Load is All, and also reports whether every cell could be read. If not, a vote may have been lost with one.
+func (f Folder) Load() (sales []delivery.KeptSale, whole bool) {
 	writing.Lock()
 	defer writing.Unlock()
-	cells, _ := os.ReadFile(f.path()) // as in decode
-	sales := decode(cells)
+	cells, err := os.ReadFile(f.path())
+	sales, whole = decode(cells), err == nil && len(cells) >= MaxKept*cellSize
+	for cell := range slices.Chunk(cells, cellSize) {
+		whole = whole && isSound(cell)
+	}
 	for _, sale := range f.earlier() { // a full disk may have kept Prepare from moving them
 		if sale.Root != (auction.Hash{}) {
 			sales = append(sales, sale)
 		}
 	}
 	slices.SortStableFunc(sales, func(a, b delivery.KeptSale) int { return cmp.Compare(a.Key.Slot, b.Key.Slot) })
-	return Join(sales)
+	return Join(sales), whole
 }
 
 // Join merges the writes of each sale.
@@ -171,6 +183,7 @@ func Join(writes []delivery.KeptSale) (sales []delivery.KeptSale) {
 		}
 		valid := slices.Concat(sales[at].Valid, w.Valid)
 		slices.SortFunc(valid, auction.Hash.Compare)
+		sales[at].Proposer = cmp.Or(sales[at].Proposer, w.Proposer)
 		sales[at].Valid, sales[at].Imported = slices.Compact(valid), sales[at].Imported || w.Imported
 	}
 	return sales

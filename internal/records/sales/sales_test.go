@@ -75,3 +75,18 @@ func FuzzCells(f *testing.F) {
 		require.LessOrEqual(t, len(decode(append(cell, text[:min(len(text), cellSize-1)]...))), 1)
 	})
 }
+
+func TestAFileThatMayHaveLostASaleIsNotWhole(t *testing.T) {
+	folder := Folder(t.TempDir())
+	isWhole := func() bool { _, whole := folder.Load(); return whole }
+	require.False(t, isWhole(), "it is missing")
+	require.NoError(t, folder.Keep(saleIn(1)))
+	require.True(t, isWhole())
+	cells, err := os.ReadFile(folder.path())
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(folder.path(), cells[:cellSize], 0o600))
+	require.False(t, isWhole(), "it is cut short")
+	cells[cellSize+textAt]++
+	require.NoError(t, os.WriteFile(folder.path(), cells, 0o600))
+	require.False(t, isWhole(), "a cell is damaged")
+}

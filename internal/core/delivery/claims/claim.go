@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery/env"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
@@ -15,12 +16,13 @@ import (
 // quorums share a voter, so at most one block gets a quorum. Only that one
 // can be published, and the news that it has been replaces the set.
 //
-// A restarted voter does not trust its disk for that: it learns claims from
-// a quorum, or never votes in that slot again. Only rows need the disk (keep.go).
+// A restarted voter reloads the claims on its disk (keep.go). Package recovery says whether it must also hear a quorum's, or may not vote at all.
 type Claim struct {
 	// Roots stops growing at two, since a third could change nothing.
 	Roots                         []auction.Hash
 	Published, Contested, Cleared bool
+	// signed has the first block known to bear the proposer's signature, claimed or not (rivals.go).
+	signed []auction.Hash
 	// imported are the blocks whose payloads some node has executed and kept.
 	imported []auction.Hash
 	Suspects []message.Suspect
@@ -75,6 +77,9 @@ func (d *Book) describeClaim(t env.Turn) message.Claimed {
 	news := message.Claimed{
 		Slot: t.Slot, Proposer: t.Proposer, Roots: c.Roots, Published: c.Published, Contested: c.Contested, Imported: c.imported, Suspects: c.Suspects, Cleared: c.Cleared,
 	}
+	if len(c.Roots) == 0 && !c.Contested && d.Level >= level.Facts {
+		news.Signed = c.signed
+	}
 	for _, s := range c.Sales {
 		// Gossip is spared the rest, as a quorum has them and the publisher has lived to tell.
 		if !c.Published || c.Has(s.Root) && !c.IsImported(s.Root) {
@@ -101,7 +106,7 @@ func (d *Book) Claimed(key auction.Key) bool {
 // Claims returns what gossip is to carry.
 func (d *Book) Claims() (claims []message.Claimed) {
 	for t, c := range d.Every {
-		if len(c.Roots) > 0 || c.Contested || len(c.imported) > 0 || len(c.Suspects) > 0 {
+		if len(c.Roots) > 0 || c.Contested || len(c.signed) > 0 && d.Level >= level.Facts || len(c.imported) > 0 || len(c.Suspects) > 0 {
 			claims = append(claims, d.describeClaim(t))
 		}
 	}
@@ -138,6 +143,9 @@ func (d *Book) MergeClaim(news message.Claimed) {
 			c.imported, c.ImportedAt = append(slices.Clip(c.imported), root), d.After(0)
 		}
 	}
+	for _, root := range slices.Concat(news.Signed, news.Roots) {
+		c.addSigned(root)
+	}
 	for _, root := range news.Roots {
 		switch {
 		case c.Published:
@@ -162,13 +170,15 @@ func (d *Book) OnClaim(from host.Route, m *message.Claim) {
 		return
 	}
 	t := env.Turn{Slot: m.Slot, Proposer: m.Proposer}
-	if !m.Probe && !d.IsClaimed(t) {
+	if d.Compare(t, m.Root); !m.Probe && !d.IsClaimed(t) {
 		d.MergeClaim(message.Claimed{Slot: m.Slot, Proposer: m.Proposer, Roots: []auction.Hash{m.Root}})
 	}
 	if d.ClaimOf(t).Has(m.Root) {
 		d.addSales(t, m.Sale)
 	}
-	d.Send(from, &message.ClaimVote{Asked: m.Asked, Claimed: d.describeClaim(t), Pledges: m.Pledges, Kept: d.keepFor(from, m)})
+	if kept := d.keepFor(from, m); kept || !d.ClaimOf(t).Has(m.Root) || d.Node.MayHasten(m.Slot) {
+		d.Send(from, &message.ClaimVote{Asked: m.Asked, Claimed: d.describeClaim(t), Pledges: m.Pledges, Kept: kept})
+	}
 }
 
 // Watcher hears of changes to claims as they are made.

@@ -14,7 +14,10 @@ type Keep struct{ KeptSale }
 
 // A payload waits until its sale is on a quorum's disks, so that a loss of power leaves no released block without a row.
 // The chain could not stand in for that: it may orphan the block, and another relay may have sold the same one.
-// A voter votes at once, and again when it has synced.
+// A voter votes at once if it may, and again when it has synced. The sale is then also its record of that vote.
+
+// reloadedSlots is as many as a window has.
+const reloadedSlots = 3
 
 // MaxValid bounds KeptSale.Valid.
 const MaxValid = 8
@@ -22,6 +25,8 @@ const MaxValid = 8
 // KeptSale is what a voter writes down of a claimed block. Its fields are a stored format.
 type KeptSale struct {
 	message.Sale
+	// Proposer is missing from the sales of v0.7.0 and before.
+	Proposer auction.PublicKey `json:",omitzero"`
 	// Valid are the block's bids that were known to be valid or pledged. A staged copy does not show that.
 	Valid []auction.Hash `json:",omitempty"`
 	// Imported is set once the payload is known to be public and imported, which nodes may later forget.
@@ -41,6 +46,15 @@ type owedVote struct {
 	claim *message.Claim
 }
 
+// Reload takes back the votes that earlier runs synced in the last slots that they can have voted in.
+func (d *Book) Reload(sales []KeptSale, newest auction.Slot) {
+	for _, s := range sales {
+		if s.Key.Slot+reloadedSlots > newest && s.Proposer != (auction.PublicKey{}) {
+			d.MergeClaim(message.Claimed{Slot: s.Key.Slot, Proposer: s.Proposer, Roots: []auction.Hash{s.Root}})
+		}
+	}
+}
+
 func (d *Book) ToKeep(sale message.Sale) KeptSale {
 	kept := KeptSale{Sale: sale}
 	for _, r := range d.Window.RecordsOf(sale.Key.Slot, sale.BlockHash) {
@@ -51,13 +65,19 @@ func (d *Book) ToKeep(sale message.Sale) KeptSale {
 	return kept
 }
 
+func (d *Book) toWrite(s *Sale) KeptSale {
+	kept := d.ToKeep(s.Sale)
+	kept.Proposer = s.proposer
+	return kept
+}
+
 // Kept returns what this voter last wrote of a sale.
 func (s *Sale) Kept() KeptSale { return s.written }
 
 // keep writes a sale, unless that is done or under way.
 func (d *Book) keep(s *Sale) {
 	if d.Self.Voter && !s.writing && !s.synced {
-		s.written, s.writing = d.ToKeep(s.Sale), true
+		s.written, s.writing = d.toWrite(s), true
 		d.Emit(Keep{s.written})
 	}
 }
@@ -65,7 +85,7 @@ func (d *Book) keep(s *Sale) {
 // KeepImported adds that a sale is owed its row, whatever nodes say later. Nothing waits for that.
 func (d *Book) KeepImported(s *Sale) {
 	if d.Self.Voter && !s.written.Imported {
-		s.written = d.ToKeep(s.Sale)
+		s.written = d.toWrite(s)
 		s.written.Imported = true
 		d.Emit(Keep{s.written})
 	}

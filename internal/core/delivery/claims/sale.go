@@ -17,6 +17,7 @@ import (
 type Sale struct {
 	message.Sale
 	keeping
+	proposer auction.PublicKey
 	// Given is set once this relay's nodes have been sent the payload, and shown once they have shown it to be public.
 	Given, Shown bool
 	// Bid is set if this relay has had a part in publishing it.
@@ -32,7 +33,7 @@ func (d *Book) addSales(t env.Turn, news ...message.Sale) {
 	c := d.EditClaim(t)
 	for _, s := range news {
 		if c.Has(s.Root) && !slices.ContainsFunc(c.Sales, func(known *Sale) bool { return known.Sale == s }) {
-			added := &Sale{Sale: s}
+			added := &Sale{Sale: s, proposer: t.Proposer}
 			c.Sales = append(c.Sales, added)
 			d.Watcher.Opened(t, added)
 			d.keep(added)

@@ -42,8 +42,10 @@ func (d *Env) HasEnvelope(slot auction.Slot) bool { return d.PayloadDue(slot) > 
 
 // Node is what delivery needs of the other parts.
 type Node interface {
-	// Vote reports whether this relay may vote in a slot, and if so notes that it has.
+	// Vote reports whether this relay may vote on a slot's claims, and if so notes that it has.
 	Vote(auction.Slot) bool
+	// MayHasten reports whether it may give such a vote before that is synced.
+	MayHasten(auction.Slot) bool
 	// Vouches reports whether this voter knows all that its votes in a slot have helped to decide.
 	Vouches(auction.Slot) bool
 	// Witnessed reports whether this voter still has every copy that it took in a slot.

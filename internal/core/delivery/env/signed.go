@@ -18,10 +18,12 @@ type SignedBlock struct {
 	Worth                 auction.Span
 	// Twins are that proposer's other auctions which the block fits as well. A Gloas block does not show its withdrawals.
 	Twins []auction.Key
+	// Unannounced is set if the relay started too late to hear the auction's attributes. Key then has none, and the duties named the proposer.
+	Unannounced bool
 }
 
 func (b *SignedBlock) Fits(key auction.Key) bool {
-	return key == b.Key || slices.Contains(b.Twins, key)
+	return key == b.Key || slices.Contains(b.Twins, key) || b.Unannounced && key.Bare() == b.Key
 }
 
 func (b *SignedBlock) IsFor(bid *auction.Bid) bool {

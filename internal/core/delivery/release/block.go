@@ -39,7 +39,8 @@ var (
 type block struct {
 	env.SignedBlock
 	requests []request
-	giveUpAt time.Duration
+	// cameAt is the network time at which this relay first had it.
+	cameAt, giveUpAt time.Duration
 	// standbySince is set while the block is left to other relays: see watch.go.
 	standbySince *time.Duration
 	// onChain is set if this relay's beacon nodes have it.
@@ -106,12 +107,12 @@ func (d *Releaser) OnSignedBlock(m *message.SignedBlock) {
 func (d *Releaser) admit(signed env.SignedBlock) (*block, *auction.Refusal) {
 	slot := signed.Key.Slot
 	var same *block
-	rivals := 0
+	others, rivalled := 0, false
 	for _, b := range d.blocks {
 		if b.Root == signed.Root && (b.Fits(signed.Key) || signed.Fits(b.Key)) {
 			same = b
 		} else if b.Turn() == signed.Turn() {
-			rivals++
+			others, rivalled = others+1, rivalled || b.Root != signed.Root
 		}
 	}
 	switch {
@@ -122,11 +123,11 @@ func (d *Releaser) admit(signed env.SignedBlock) (*block, *auction.Refusal) {
 	case same != nil && len(same.requests) < maxRequestsPerBlock:
 		same.Twins = append(slices.DeleteFunc(append([]auction.Key{signed.Key}, signed.Twins...), same.Fits), same.Twins...)
 		return same, nil
-	case same != nil || rivals >= env.MaxBlocksPerTurn:
+	case same != nil || others >= env.MaxBlocksPerTurn:
 		return nil, manyBlocks
 	}
-	d.contest(&signed)
-	b := &block{SignedBlock: signed, giveUpAt: d.giveUpAt(slot), vetting: publication{alone: true}, ballot: d.newBallot(signed)}
+	d.contest(&signed, rivalled)
+	b := &block{SignedBlock: signed, cameAt: d.NetworkTime, giveUpAt: d.giveUpAt(slot), vetting: publication{alone: true}, ballot: newBallot(d.Now)}
 	b.search = d.locator.NewSearch(slot, signed.BlockHash, b.Unlocks)
 	d.blocks = append(d.blocks, b)
 	return b, nil
@@ -153,6 +154,9 @@ func (d *Releaser) advanceBlock(b *block) (finished bool) {
 		return true
 	})
 	finished = len(b.requests) == 0 && (refusal != nil || b.publication.done)
+	if finished && refusal != nil && refusal.Code != auction.BlockRejected {
+		d.claims.NoteSigned(b.Turn(), b.Root, true)
+	}
 	if finished && b.onChain {
 		d.followed(b, refusal)
 	}
@@ -211,7 +215,7 @@ func (d *Releaser) whyUndelivered(b *block) *auction.Refusal {
 	case b.ballot.won && !d.mayRelease(&b.SignedBlock):
 		return cmp.Or(d.claims.ClaimOf(b.Turn()).Rejection, Undelivered)
 	}
-	return cmp.Or(b.ballot.refusal, Undelivered)
+	return cmp.Or(d.whyLost(b), Undelivered)
 }
 
 // forward has the first holder deliver a proposer's block as well, if it is in another region.

@@ -54,7 +54,7 @@ func (d *Releaser) mayRelease(b *env.SignedBlock) bool { return d.LatestTime() <
 
 func (d *Releaser) needsSupport(b *block) bool {
 	useful := !d.HasEnvelope(b.Key.Slot) || d.awaitsEnvelope(b.Key.Slot)
-	return useful && !d.isSupported(&b.SignedBlock) && (b.ballot.late && !b.ballot.won || !d.mayRelease(&b.SignedBlock))
+	return useful && !d.isSupported(&b.SignedBlock) && (d.isLate(b) && !b.ballot.won || !d.mayRelease(&b.SignedBlock))
 }
 
 // giveUpAt returns until when, on the monotonic clock, a block that has just come is tried.

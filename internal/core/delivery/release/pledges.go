@@ -84,7 +84,7 @@ func (d *Releaser) knowsEnough(s *locate.Search) bool {
 // name sets the pledges that a vote must have liens for. The votes so far have none for a new one.
 func (v *ballot) name(pledges []auction.Pledge, now time.Duration) {
 	if !includes(v.pledges, pledges) {
-		v.votes, v.won, v.nextRound = host.Votes{}, false, now
+		v.votes, v.kept, v.chosen, v.won, v.nextRound = host.Votes{}, host.Votes{}, false, false, now
 	}
 	v.pledges = pledges
 }

@@ -178,6 +178,7 @@ func (d *Releaser) OnPublished(from roster.RelayID, m *message.Published) {
 		case b.Root != m.Root:
 		case m.Verdict == auction.Held:
 			b.vetting.done = true
+			d.claims.NoteSigned(b.Turn(), b.Root, true)
 		case m.Alone && b.vetting.rounds > 0:
 			d.takeVerdict(&b.vetting, from, m)
 		case !m.Alone && b.publication.rounds > 0:

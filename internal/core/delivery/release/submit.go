@@ -47,6 +47,7 @@ func (d *Releaser) submissionOf(root auction.Hash, alone bool) *submission {
 
 // Submit hands a block to this relay's beacon nodes, now or after their pause.
 func (d *Releaser) Submit(asker host.Route, job Publish) {
+	d.claims.Compare(job.turn(), job.Root)
 	s := d.submissionOf(job.Root, job.Alone())
 	if s == nil {
 		s = &submission{notBefore: d.Now}

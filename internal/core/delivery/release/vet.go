@@ -1,36 +1,36 @@
 package release
 
 import (
-	"slices"
-
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery/env"
 )
 
 // From Gloas on the co-op pays for a block that gets no envelope, so a claim must not go to a block that cannot reach
 // the chain. A block gives no payload away, so beacon nodes are given it alone, and it may claim its turn once one holds it.
-// A proposer that is known to have signed two gets an envelope only for the one that has the votes.
+// In every fork, a proposer that is known to have signed two gets a payload only for one that has support.
 
-// contest notes whether a new block has a rival. One that a quorum's nodes have rejected is no longer in hand.
-func (d *Releaser) contest(signed *env.SignedBlock) {
-	t := signed.Turn()
-	inHand := slices.ContainsFunc(d.blocks, func(b *block) bool { return b.Turn() == t && b.Root != signed.Root })
-	claimed := slices.ContainsFunc(d.claims.ClaimOf(t).Roots, func(root auction.Hash) bool { return root != signed.Root })
-	if d.HasEnvelope(t.Slot) && (inHand || claimed) {
-		d.claims.EditClaim(t).Contested = true
-		d.claims.TellVoters(t)
+// contest compares a new block with the turn's others. A Gloas block is remembered only once it is held or given up,
+// since one that a quorum's nodes reject can never win.
+func (d *Releaser) contest(signed *env.SignedBlock, rivalInHand bool) {
+	switch t := signed.Turn(); {
+	case rivalInHand:
+		d.claims.Contest(t)
+	case d.HasEnvelope(t.Slot):
+		d.claims.Compare(t, signed.Root)
+	default:
+		d.claims.NoteSigned(t, signed.Root, true)
 	}
 }
 
-// awaitsVotes reports whether a rival stands in a block's way.
+// awaitsVotes reports whether a rival stands in a block's way. Before Gloas a block that is published has nothing left to give away.
 func (d *Releaser) awaitsVotes(t env.Turn, root auction.Hash) bool {
-	known := d.sightings.Edit(t.Slot).sighting(root)
-	return d.claims.ClaimOf(t).Contested && (known == nil || !known.Supported)
+	known, c := d.sightings.Edit(t.Slot).sighting(root), d.claims.ClaimOf(t)
+	return c.Contested && (known == nil || !known.Supported) && (d.HasEnvelope(t.Slot) || !c.IsPublished(root))
 }
 
 // isHeld reports whether some relay's beacon node is known to have taken a block.
 func (d *Releaser) isHeld(b *block) bool {
-	return b.vetting.done || d.sightings.Edit(b.Key.Slot).sighting(b.Root) != nil || d.claims.ClaimOf(b.Turn()).Has(b.Root)
+	return b.vetting.done || b.ballot.accepted || d.sightings.Edit(b.Key.Slot).sighting(b.Root) != nil || d.claims.ClaimOf(b.Turn()).Has(b.Root)
 }
 
 func (d *Releaser) mayClaim(b *block) bool {
@@ -42,6 +42,9 @@ func (d *Releaser) vet(b *block) *auction.Refusal {
 	slot, c := b.Key.Slot, d.claims.ClaimOf(b.Turn())
 	switch {
 	case !d.HasEnvelope(slot):
+		if d.awaitsVotes(b.Turn(), b.Root) && b.publication.rounds == 0 {
+			return Equivocation
+		}
 	case c.Published && !c.Has(b.Root), c.Contested && !d.isHeld(b):
 		return Equivocation
 	case !d.isHeld(b) && d.awaitsEnvelope(slot) && d.Due(d.Now+d.UntilStart(slot)):

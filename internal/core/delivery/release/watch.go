@@ -28,6 +28,8 @@ const (
 type Sighting struct {
 	Slot auction.Slot
 	Root auction.Hash
+	// Proposer has signed it, if the relay knows who has.
+	Proposer *auction.PublicKey
 	// Block is set if it needs this network's envelope, and its root was not Known to the Look.
 	Block *env.SignedBlock
 	// Supported is set if revealing its payload is safe: from Gloas on most votes
@@ -46,6 +48,9 @@ type sightings struct{ blocks []Sighting }
 
 // Sighted takes one node's answer to a Look.
 func (d *Releaser) Sighted(news Sighting) {
+	if news.Proposer != nil {
+		d.claims.NoteSigned(env.Turn{Slot: news.Slot, Proposer: *news.Proposer}, news.Root, false)
+	}
 	s := d.sightings.Edit(news.Slot)
 	if known := s.sighting(news.Root); known != nil {
 		if paused := d.submissionOf(news.Root, false); paused != nil && news.Supported && !known.Supported {
@@ -121,12 +126,22 @@ func (d *Releaser) followed(b *block, refusal *auction.Refusal) {
 	}
 }
 
-// watch asks about each slot that awaits its envelope, or has a block that is spare or awaits support.
+// seeksRival reports whether a voter should know, before Gloas, of a block that the proposer has published by other means.
+func (d *Releaser) seeksRival(slot auction.Slot) bool {
+	if !d.Self.Voter || d.HasEnvelope(slot) || d.NetworkTime >= d.UnsupportedBy(slot) || len(d.sightings.Edit(slot).blocks) > 0 {
+		return false
+	}
+	return slices.ContainsFunc(d.Window.InSlot(slot), func(a *window.Auction) bool {
+		return a.IsOpen() && len(a.Records) > 0 && !d.claims.ClaimOf(env.Turn{Slot: slot, Proposer: a.Opening.Proposer}).Published
+	})
+}
+
+// watch asks about each slot that awaits its envelope, may have a rival, or has a block that is spare or awaits support.
 func (d *Releaser) watch() {
 	due := d.Now >= d.nextLook
 	for slot := d.Window.Oldest(); slot <= d.Window.Newest(); slot++ {
 		support := d.wantsVotes(slot)
-		if !support && !d.owesEnvelope(slot) && !d.hasSpare(slot) || !d.Due(d.Now+d.UntilStart(slot)) {
+		if !support && !d.owesEnvelope(slot) && !d.hasSpare(slot) && !d.seeksRival(slot) || !d.Due(d.Now+d.UntilStart(slot)) {
 			continue
 		}
 		if due {
