@@ -1,6 +1,19 @@
 package sim
 
 var deliveryMutants = []mutant{
+	{"a synced vote counts for the slot", Delivered, "delivery/release/ballot.go", "v.kept.Within(d.KeptLifetime(), d.Now)", "v.kept.Unexpired(d.Now)"},
+	{
+		"old votes and unsynced ones do not mix", OneBlock, "delivery/release/ballot.go",
+		"d.Roster.IsQuorum(v.votes.Unexpired(d.Now))", "d.Roster.IsQuorum(func(id roster.RelayID) bool { return v.kept.Cast(id) || v.votes.Unexpired(d.Now)(id) })",
+	},
+	{"a voter reloads its votes", OneBlock, "node/node.go", "n.delivery.Reload(config.Sales, config.Saved.Recovery.Slot)", ""},
+	{"a voter that cannot read its votes sits out", OneBlock, "node/node.go", "n.recovery.LoseClaims()", ""},
+	{"a restored voter sits out", OneBlock, "recovery/recovery.go", "min(r.ownFloor, max(newest, r.heardOf)+1)", "0"},
+	{"an unsynced vote needs a warning on disk", OneBlock, "recovery/claims.go", "slot <= r.saved.Hasty", "slot <= r.saved.Slot"},
+	{"a voter heeds that warning after a reboot", OneBlock, "recovery/claims.go", "slot > r.found.Hasty && ", ""},
+	{"a sound disk lets a rebooted voter vote", Delivered, "recovery/claims.go", "r.MayVote(slot) || r.hasSyncedAll(slot)", "r.MayVote(slot)"},
+	{"a disk that cannot be warned stops headers", Backed, "recovery/recovery.go", "stuck |= message.StuckIn(r.record.Hasty)", ""},
+	{"voters hear of every signed block", Secret, "delivery/claims/claim.go", "slices.Concat(news.Signed, news.Roots)", "news.Roots"},
 	{"a read-back waits for a holder that is sending", Available, "delivery/delivery.go", "d.OnSending(from.Peer, m.Ref)", ""},
 	{"a read-back allows for the others on its link", Available, "delivery/readback/readback.go", " + time.Duration(len(d.readBacks))*payloadPatience", ""},
 	{"deadlines follow the length of slots", Delivered, "node/node.go", "h.Cadence = config.Cadence", ""},
@@ -12,7 +25,7 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a release needs a claim", OneBlock, "delivery/release/block.go",
-		"if claimed && settled", "if (claimed || !b.ballot.late) && settled",
+		"if claimed && settled", "if (claimed || !d.isLate(b)) && settled",
 	},
 	{
 		"a block is late when its own slot's attestations are due", Secret, "auction/deadlines.go",
@@ -28,7 +41,7 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a late block with votes is revealed", Revealed, "delivery/release/ballot.go",
-		"if v.late && d.isSupported(&b.SignedBlock) {", "if false {",
+		" && !d.isSupported(&b.SignedBlock)", "",
 	},
 	{
 		"a timely block has only a second", Secret, "delivery/release/deadline.go",
@@ -56,7 +69,7 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a claim needs a quorum", OneBlock, "delivery/release/ballot.go",
-		"d.Roster.IsQuorum(v.votes.Unexpired(d.Now)) && d.isKept(v)", "len(v.votes) > 1",
+		"d.Roster.IsQuorum(v.kept.Within(d.KeptLifetime(), d.Now))", "len(v.votes) > 1",
 	},
 	{
 		"a recovering voter grants no claim", OneBlock, "delivery/claims/claim.go",
