@@ -175,26 +175,30 @@ func TestAVoterThatRestartsBacksNoSecondProposer(t *testing.T) {
 	})
 }
 
-// The relay that gets the signed block knows it only as a bid of the builder's other key.
+// sendBlockOfTwoKeys gives relay 4 a signed block that it knows, until voters answer its second search, only as a bid of the builder's other key.
+func (s story) sendBlockOfTwoKeys() {
+	entry, claimer := s.relays[0], s.relays[4]
+	s.lodge(secured+1, 1)
+	key := s.open(1)
+	s.runUntil(s.slotStart(1) - 700*ms)
+	decoy := s.newBid(key, 1, secured+1)
+	decoy.flaw = hangs
+	s.offer(decoy, claimer)
+	s.runFor(200 * ms)
+	s.partition(only(claimer), 500*ms)
+	b := s.rebid(decoy, 100, secured)
+	b.flaw = hangs
+	s.offer(b, entry)
+	s.runFor(450 * ms)
+	signed := s.signServed(b, entry)
+	s.runUntil(s.slotStart(1))
+	s.storm(weather{loss: 1, kinds: []reflect.Type{reflect.TypeFor[*message.Located]()}}, 100*ms)
+	s.deliver(signed, claimer, false)
+}
+
 func TestABlockThatTwoKeysPledgedHoldsTheCollateralOfBoth(t *testing.T) {
 	tellOfThree(t, func(s story) {
-		entry, claimer := s.relays[0], s.relays[4]
-		s.lodge(secured+1, 1)
-		key := s.open(1)
-		s.runUntil(s.slotStart(1) - 700*ms)
-		decoy := s.newBid(key, 1, secured+1)
-		decoy.flaw = hangs
-		s.offer(decoy, claimer)
-		s.runFor(200 * ms)
-		s.partition(only(claimer), 500*ms)
-		b := s.rebid(decoy, 100, secured)
-		b.flaw = hangs
-		s.offer(b, entry)
-		s.runFor(450 * ms)
-		signed := s.signServed(b, entry)
-		s.runUntil(s.slotStart(1))
-		s.storm(weather{loss: 1, kinds: []reflect.Type{reflect.TypeFor[*message.Located]()}}, 100*ms)
-		s.deliver(signed, claimer, false)
+		s.sendBlockOfTwoKeys()
 		s.spendAgain(2, s.relays[2])
 	})
 }
@@ -216,23 +220,21 @@ func TestCollateralThatIsLoweredStillAnswersForItsPledges(t *testing.T) {
 	})
 }
 
-// Gossip has told the voters of the first block, so their answer to the claim for a second names the first.
+// The answers to a claim that named the other key's pledge come after the relay has learned of this one.
 func TestAnAnswerToAnotherClaimIsNoVoteForAPledgedBlock(t *testing.T) {
 	tellOfThree(t, func(s story) {
-		claimer, rest := s.relays[0], only(s.relays[2], s.relays[4])
-		key := s.open(1)
-		other := s.save(key, 1, claimer.Region)
-		signed := s.signPledge(key, claimer)
-		s.runUntil(s.slotStart(1))
+		claimer, rest := s.relays[4], only(s.relays[0], s.relays[2])
+		s.sendBlockOfTwoKeys()
 		for _, r := range s.list(rest) {
-			s.failDisk(r, time.Second)
+			s.addLagBetween(r, claimer, 350*ms)
+			s.after(170*ms, func() {
+				s.link(r, claimer).lag = 0
+				s.failDisk(r, time.Second)
+			})
 		}
-		s.deliver(signed, claimer, false)
-		s.runFor(staleLimit)
-		s.deliver(s.sign(other), claimer, false)
 		s.runWhile(func() bool { return len(s.pledging.lost) == 0 })
 		s.partition(rest, time.Minute)
-		s.spendAgain(4, s.relays[4])
+		s.spendAgain(4, s.relays[2])
 	})
 }
 

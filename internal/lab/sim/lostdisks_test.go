@@ -43,11 +43,12 @@ func TestABidThatNeverExistedIsUnknown(t *testing.T) {
 		s.runUntil(s.slotStart(1))
 		invented, asked := s.newBid(s.open(2), 1, 1), s.follower(euWest)
 		s.runUntil(s.slotStart(2))
-		require.Equal(t, auction.UnknownBid, s.sendBlock(s.sign(invented), asked))
+		signed := s.sign(invented)
+		require.Equal(t, auction.UnknownBid, s.sendBlock(signed, asked))
 		require.Equal(t, auction.UnknownBid, s.askBack(invented, asked))
 
 		s.killAll(in(usEast, usWest))
-		require.Equal(t, auction.Unavailable, s.sendBlock(s.sign(invented), asked), "a dead voter may have it")
+		require.Equal(t, auction.Unavailable, s.sendBlock(signed, asked), "a dead voter may have it")
 		require.Equal(t, auction.Unavailable, s.askBack(invented, asked))
 	})
 }

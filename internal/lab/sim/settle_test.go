@@ -30,15 +30,15 @@ func TestABlockThatLostItsSlotToARivalHoldsNoCollateral(t *testing.T) {
 	for name, rejected := range map[string]bool{"published": false, "rejected": true} {
 		t.Run(name, func(t *testing.T) {
 			tellOfThree(t, func(s story) {
-				key, at := s.open(1), s.relays[0]
+				key, at, away := s.open(1), s.relays[0], s.relays[4]
 				first := s.save(key, 1, at.Region)
 				second := s.signPledge(key, at)
-				s.runUntil(s.slotStart(1) - 500*ms)
+				s.runUntil(s.slotStart(1))
+				s.partition(only(away), 200*ms) // until the winner has left, which news of the other would prevent
 				winner := s.sign(first)
 				winner.invalid = rejected
 				s.deliver(winner, at, false)
-				s.runFor(300 * ms)
-				d := s.deliver(second, at, false)
+				d := s.deliver(second, away, false)
 				s.passSlots(2)
 				require.Positive(t, winner.publications)
 				require.Equal(t, auction.Equivocation, d.answer.Refusal.Code)
@@ -74,7 +74,7 @@ func TestALienStandsIfTheRivalBlockHasTheSamePayload(t *testing.T) {
 		away := s.relays[4]
 		first := s.signAndLoseVerdict(nil)
 		s.runUntil(s.slotStart(1) - 900*ms)
-		s.partition(only(away), 200*ms)
+		s.partition(only(away), 1200*ms) // until the first has left, which news of the other would prevent
 		s.deliver(s.sign(first.bid), away, false)
 		s.deliver(first, s.relays[0], false)
 		s.runUntil(s.slotStart(1) + 500*ms)
