@@ -44,6 +44,7 @@ func TestABidThatNeverExistedIsUnknown(t *testing.T) {
 		invented, asked := s.newBid(s.open(2), 1, 1), s.follower(euWest)
 		s.runUntil(s.slotStart(2))
 		signed := s.sign(invented)
+		signed.unserved = true
 		require.Equal(t, auction.UnknownBid, s.sendBlock(signed, asked))
 		require.Equal(t, auction.UnknownBid, s.askBack(invented, asked))
 
