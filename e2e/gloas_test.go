@@ -181,6 +181,10 @@ func TestOnlyATimelyValidLoneBlockGetsItsEnvelope(t *testing.T) {
 		a, bid := n.winSlot(t, usEast)
 		forged := ethtest.PayloadBid{SignedExecutionPayloadBid: &gloas.SignedExecutionPayloadBid{Message: bid.Message}}
 		n.insist(t, euWest, beaconBlocks, sszType, forged.SignBlock(n.eth, a).SSZ()).requireRefusal(t, auction.UnknownBid)
+		n.insist(t, euWest, beaconBlocks, jsonType, graffiti(a, bid, chain.InvalidGraffiti).JSON()).requireRefusal(t, auction.Equivocation)
+		n.requireNoEnvelope(t, bid)
+
+		a, bid = n.winSlot(t, usEast)
 		n.insist(t, euWest, beaconBlocks, jsonType, graffiti(a, bid, chain.InvalidGraffiti).JSON()).requireRefusal(t, auction.BlockRejected)
 		n.requireNoEnvelope(t, bid)
 	})

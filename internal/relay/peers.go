@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"time"
+
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
@@ -60,6 +62,10 @@ func (r *Relay) sendPayload(e host.SendPayload) {
 	var sent func(int)
 	if e.Metered != nil {
 		sent = func(bytes int) { r.driver.step(node.Shipped{Bid: e.Metered, Bytes: bytes}) }
+	} else if e.AwaitedBy != nil {
+		sent = func(bytes int) {
+			r.driver.step(node.Leaving{To: *e.AwaitedBy, Ref: e.Ref, Takes: time.Duration(bytes) * 8 * time.Second / time.Duration(r.linkBits())})
+		}
 	}
 	r.payloads.Send(e.To, e.Ref, message.Encode(e.Message), urgencies[e.Urgency], sent)
 }

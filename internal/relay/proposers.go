@@ -48,6 +48,7 @@ func (r *Relay) whyOutOfStep() error {
 func (r *Relay) Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool, transit time.Duration, throttle web.Throttle) (payload.Payload, error) {
 	start := time.Now()
 	signed, err := r.authenticate(ctx, block, throttle)
+	read := time.Now()
 	if err == nil {
 		if err = r.rules.Check(ctx, block); err != nil {
 			r.Signed(block, signed.Proposer) // nodes that lack the rule would take it
@@ -56,6 +57,7 @@ func (r *Relay) Unblind(ctx context.Context, block *eth.SignedBlock, reveal bool
 	if err != nil {
 		return nil, err
 	}
+	signed.Waited = time.Since(read)
 	// A wait among forgeries comes out of the head start, and the queues before it will have been about as slow.
 	transit += 2 * time.Since(start)
 	deliver := func(request host.RequestID) node.Event {

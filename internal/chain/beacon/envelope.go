@@ -27,7 +27,13 @@ const (
 // PublishBlock gives each node a Gloas block, which has no payload to give away. It returns Held as soon as one has the block.
 func (c *Client) PublishBlock(ctx context.Context, slot auction.Slot, root auction.Hash, block []byte) (verdict auction.Verdict, detail string) {
 	fork := c.network.Current().ForkIn(c.network.Epoch(slot))
-	return c.publishEverywhere(ctx, root, func(ctx context.Context, n *node) (auction.Verdict, string) { return n.give(ctx, fork, root, block) })
+	return c.publishEverywhere(ctx, root, func(ctx context.Context, n *node) (auction.Verdict, string) {
+		verdict, detail := n.give(ctx, fork, root, block)
+		if verdict == auction.Held {
+			n.took.Store(&holding{root, time.Now()})
+		}
+		return verdict, detail
+	})
 }
 
 // give returns Held if the node has a Gloas block, and has not called it an equivocation.
@@ -37,7 +43,12 @@ func (n *node) give(ctx context.Context, fork eth.Fork, root auction.Hash, block
 	if problem := n.whyNotPublish(ctx); problem != "" {
 		return auction.Unreachable, problem
 	}
-	verdict, detail := n.postBlock(ctx, fork, root, block, time.Now().Add(requestTimeout))
+	verdict, detail := n.post(ctx, publishPath, sszHeader(fork), block, time.Now().Add(requestTimeout), func(answer *statusError) auction.Verdict {
+		if answer.says(saysDuplicate) && !answer.says(saysEquivocation) && n.listed.Load().isFresh(root) {
+			return auction.Held // a look-up would only say so again
+		}
+		return n.judge(ctx, root, answer)
+	})
 	if verdict == auction.Dropped {
 		verdict = auction.Unproven // it had no payload
 	}
@@ -80,7 +91,7 @@ func (c *Client) PublishEnvelope(ctx context.Context, block *eth.SignedBlock, co
 		if n.tookEnvelope(block.Root) {
 			return auction.Unreachable, "it has the envelope already"
 		}
-		if !voted || !n.hasJustShown(block.Root) {
+		if !n.hasJustTaken(block.Root) && (!voted || !n.hasJustShown(block.Root)) {
 			if verdict, detail := n.give(ctx, block.Fork, block.Root, block.SSZ()); verdict != auction.Held && (verdict == auction.Unreachable || !voted || !n.holds(ctx, block.Root)) {
 				return verdict, detail
 			}
@@ -101,7 +112,26 @@ func (c *Client) PublishEnvelope(ctx context.Context, block *eth.SignedBlock, co
 // Giving it the block again takes up to three requests, for which a slow node has no time after the votes.
 func (n *node) hasJustShown(root auction.Hash) bool {
 	shown := n.shown.Swap(nil)
-	return shown != nil && *shown == root && n.isKnownSafe() && !n.losesQueries.Load() && !n.peerless.Load()
+	return shown != nil && *shown == root && n.isKnownFit()
+}
+
+// holding is when a node last proved to hold a block.
+type holding struct {
+	root auction.Hash
+	at   time.Time
+}
+
+func (t *holding) isFresh(root auction.Hash) bool {
+	return t != nil && t.root == root && time.Since(t.at) < auction.DeliveryTime
+}
+
+// hasJustTaken reports whether the node has just passed a block from this relay. That spares the first envelope two requests.
+func (n *node) hasJustTaken(root auction.Hash) bool {
+	return n.took.Swap(nil).isFresh(root) && !n.calledEquivocation(root) && n.isKnownFit()
+}
+
+func (n *node) isKnownFit() bool {
+	return n.isKnownSafe() && !n.losesQueries.Load() && !n.peerless.Load()
 }
 
 // isUnbeatable reports whether no rival can displace a block, and so leave its payload revealed for nothing.
@@ -129,6 +159,8 @@ func (n *node) judgeEnvelope(ctx context.Context, p payloadOf, answer *statusErr
 		return auction.Rejected
 	case answer.blamesPayload():
 		return auction.InvalidPayload
+	case answer.status == http.StatusAccepted && answer.says(saysBroadcast):
+		return auction.Relayed
 	}
 	taken := answer.status == http.StatusAccepted && answer.message == "" || answer.says(saysNotAdded) || answer.says(saysDuplicate)
 	found, err := n.findPayload(ctx, p, false)

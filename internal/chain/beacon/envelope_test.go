@@ -1,7 +1,9 @@
 package beacon
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -51,6 +53,7 @@ func TestEnvelopeVerdicts(t *testing.T) {
 		"202 alone":                     {ok, absent, cannedAnswer{status: 202}, absent, auction.Dropped},
 		"accepted and imported":         {ok, imported, ok, found, auction.Broadcast},
 		"202 with the engine's refusal": {ok, absent, cannedAnswer{202, "envelope import failed: RejectedByExecutionEngine"}, absent, auction.InvalidPayload},
+		"202 while columns are missing": {ok, absent, cannedAnswer{202, "envelope for slot 8 was broadcast but not fully imported"}, absent, auction.Relayed},
 		"a proxy's page":                {ok, absent, page, page, auction.Unreachable},
 		"an equivocation, found late":   {ok, absent, cannedAnswer{400, "equivocation"}, absent, auction.Rejected},
 		"an invalid payload":            {ok, absent, cannedAnswer{400, "invalid execution payload"}, absent, auction.InvalidPayload},
@@ -190,4 +193,37 @@ func TestTheParentsGasLimitIsFoundPastAnyRunOfWithheldPayloads(t *testing.T) {
 		_, err = node.parentGasLimit(t.Context(), network, attributes)
 		require.ErrorIs(t, err, errMisnamed, "the search for a block that none builds on ends")
 	})
+}
+
+func TestAnEnvelopeTakesASlowNodeTwoRequests(t *testing.T) {
+	const pace = 300 * time.Millisecond
+	for name, c := range map[string]struct {
+		block  cannedAnswer
+		before func(*Client)
+		want   time.Duration
+	}{
+		"it took the block": {cannedAnswer{status: 200}, func(c *Client) { c.PublishBlock(context.Background(), 8, publishedRoot, []byte("block")) }, pace},
+		"it showed it":      {cannedAnswer{400, "duplicate"}, func(c *Client) { c.Look(8, []auction.Hash{publishedRoot}, false, func(Held) {}); time.Sleep(pace + 1) }, 2 * pace},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			taker := &taker{block: c.block}
+			f := taker.feed()
+			require.NoError(t, f.node.checkValidates(t.Context()))
+			link := f.node.http.Transport.(*wire)
+			prompt := link.handler
+			link.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if taker.envelopes.Load() == 0 {
+					time.Sleep(pace)
+				}
+				prompt.ServeHTTP(w, r)
+			})
+			client := &Client{network: ethtest.Network(eth.Gloas, time.Now(), 12*time.Second), feeds: []*feed{f}, logger: slog.New(slog.DiscardHandler)}
+			c.before(client)
+			start := time.Now()
+			client.PublishEnvelope(t.Context(), &eth.SignedBlock{Fork: eth.Gloas, Root: publishedRoot}, []byte("envelope"), time.Minute, false)
+			require.Equal(t, c.want, time.Since(start), name)
+			require.EqualValues(t, 1, taker.envelopes.Load())
+			time.Sleep(time.Minute)
+		})
+	}
 }

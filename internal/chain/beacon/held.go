@@ -87,6 +87,9 @@ func (n *node) look(network *eth.Network, slot auction.Slot, known []auction.Has
 	} else if err == nil && (slices.Contains(known, held.Root) || !network.InGloas(slot)) {
 		n.shown.Store(new(held.Root))
 	}
+	if err == nil {
+		n.listed.Store(&holding{held.Root, time.Now()})
+	}
 	switch held.Enveloped = n.tookEnvelope(held.Root); {
 	case err != nil:
 	case !network.InGloas(slot):

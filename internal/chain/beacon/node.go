@@ -58,6 +58,8 @@ type node struct {
 	answers  answers
 	// shown is the latest known block that a look has found on its chain, until an envelope relies on that.
 	shown atomic.Pointer[auction.Hash]
+	// took is the latest Gloas block that it passed when given it alone, and listed the latest that it gave as its slot's.
+	took, listed atomic.Pointer[holding]
 	// looking is set, by slot, while it is asked what it holds, and heard has the votes that it has announced.
 	looking [4]atomic.Bool
 	heard   tally

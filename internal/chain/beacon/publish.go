@@ -39,7 +39,7 @@ func (c *Client) Publish(ctx context.Context, fork eth.Fork, root auction.Hash, 
 			return auction.Unreachable, problem
 		}
 		return n.handOver(ctx, payloadOf{root: root}, func(ctx context.Context) (auction.Verdict, string) {
-			return n.postBlock(ctx, fork, root, contents, by)
+			return n.post(ctx, publishPath, sszHeader(fork), contents, by, func(answer *statusError) auction.Verdict { return n.judge(ctx, root, answer) })
 		})
 	})
 }
@@ -149,10 +149,6 @@ func (n *node) whyNotPublish(ctx context.Context) string {
 		}
 	}
 	return ""
-}
-
-func (n *node) postBlock(ctx context.Context, fork eth.Fork, root auction.Hash, contents []byte, by time.Time) (auction.Verdict, string) {
-	return n.post(ctx, publishPath, sszHeader(fork), contents, by, func(answer *statusError) auction.Verdict { return n.judge(ctx, root, answer) })
 }
 
 // whyUnreachable leaves out the host names that these errors quote.

@@ -17,6 +17,8 @@ var (
 	saysDuplicate      = regexp.MustCompile(`(?i)duplicate|already`)
 	// Nimbus says this of an envelope that it has broadcast, and not imported.
 	saysNotAdded = regexp.MustCompile(`envelope failed to add to the chain`)
+	// Lighthouse says this of one that has passed its engine and been broadcast, while it lacks some of the blobs' columns.
+	saysBroadcast = regexp.MustCompile(`was broadcast but not fully imported`)
 	// Prysm calls any second block of a slot an equivocation, even the same one, and does not import it.
 	saysSlotFilled = regexp.MustCompile(`already exists in fork choice`)
 	// namesRequest matches the words for what was sent, which say nothing of what is wrong with it.

@@ -121,13 +121,13 @@ func (d *Deliverer) Receive(from host.Route, m message.Message) {
 	case *message.Noted:
 		d.OnNoted(from.Peer, m)
 	case *message.Fetch:
-		reply := &message.Fetched{ReadBack: m.ReadBack}
-		d.SendPayload(from, m.Ref, reply, host.UrgencyOf(reply))
+		d.SendFetched(from, m)
 		if m.ReadBack {
 			d.Send(from, &message.Sending{Ref: m.Ref})
 		}
 	case *message.Sending:
 		d.OnSending(from.Peer, m.Ref)
+		d.OnSlowPayload(from.Peer, m)
 	case *message.Claim:
 		d.OnClaim(from, m)
 	case *message.Claimed:

@@ -2,12 +2,14 @@ package delivery
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery/locate"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -69,4 +71,37 @@ func TestAHolderWhoseCopyIsNoLongerWantedIsNotAsked(t *testing.T) {
 	require.Equal(t, roster.RelayID(3), b.fetchedFrom()[0])
 	require.Contains(t, b.fetchedFrom(), roster.RelayID(6))
 	require.NotContains(t, b.fetchedFrom(), roster.RelayID(4))
+}
+
+func TestNoOtherHolderIsAskedWhileOneSendsALargePayload(t *testing.T) {
+	b := newBench()
+	b.hears(message.Answers, message.Answers, message.Answers)
+	b.step(func() { b.Deliver(1, SignedBlock{Key: key}, true, 0) })
+	b.confirm(3, 4, 5, 6, 7)
+	b.step(func() { b.Receive(host.Direct(3), &message.Sending{Ref: bidOf(1).Ref(), Takes: 200 * ms}) })
+	b.runFor(250*ms + locate.FetchSlack - ms)
+	require.Len(t, b.fetchedFrom(), 1)
+	b.runFor(ms)
+	require.Len(t, b.fetchedFrom(), 2, "the holder may have failed")
+}
+
+func TestAHolderSaysHowLongItsQueueOfLargePayloadsTakes(t *testing.T) {
+	b := newBench()
+	b.Level = level.Facts
+	for _, takes := range []time.Duration{10 * ms, 300 * ms, 300 * ms} {
+		b.step(func() { b.Leaving(host.Direct(1), bidOf(1).Ref(), takes) })
+	}
+	require.Equal(t, []*message.Sending{{Ref: bidOf(1).Ref(), Takes: 310 * ms}, {Ref: bidOf(1).Ref(), Takes: 610 * ms}}, sent[*message.Sending](b))
+}
+
+func TestAnAnswerWithNoPayloadWaitsForNone(t *testing.T) {
+	for _, reveal := range []bool{false, true} {
+		b := newBench()
+		b.step(func() { b.Deliver(1, onChain, reveal, 0) })
+		b.confirm(3)
+		b.step(func() {
+			b.Receive(host.Direct(3), &message.Published{Slot: key.Slot, Root: onChain.Root, Verdict: auction.Relayed})
+		})
+		require.Equal(t, reveal, len(emitted[host.Answer](b)) == 0)
+	}
 }

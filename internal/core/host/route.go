@@ -113,8 +113,22 @@ func (h *Host) Canvass(m message.Message, answered func(roster.RelayID) bool, re
 
 // SendPayload sends a message that the receiver gets once it has a bid's whole payload.
 func (h *Host) SendPayload(to Route, ref auction.Ref, m message.Message, urgency Urgency) {
+	h.Emit(h.sending(to, ref, m, urgency))
+}
+
+// SendFetched answers a Fetch.
+func (h *Host) SendFetched(to Route, fetch *message.Fetch) {
+	reply := &message.Fetched{ReadBack: fetch.ReadBack}
+	send := h.sending(to, fetch.Ref, reply, UrgencyOf(reply))
+	if !fetch.ReadBack && to.Peer != h.Self.ID {
+		send.AwaitedBy = &to
+	}
+	h.Emit(send)
+}
+
+func (h *Host) sending(to Route, ref auction.Ref, m message.Message, urgency Urgency) SendPayload {
 	to = h.reroute(to, m)
-	h.Emit(SendPayload{To: placement.At(to.Hop), Ref: ref, Message: h.wrap(to, m), Urgency: urgency})
+	return SendPayload{To: placement.At(to.Hop), Ref: ref, Message: h.wrap(to, m), Urgency: urgency}
 }
 
 // RoundTripTo returns the measured round trip to a relay's region.

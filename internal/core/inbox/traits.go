@@ -82,7 +82,7 @@ func traitsOf(received node.Received) traits {
 		return traits{rank: news, expires: true}
 	case *message.Claim:
 		return asks(sale, m.Asked, claimed{m.Root, m.Probe}, false)
-	case *message.ClaimVote, *message.Claimed, *message.SignedBlock, *message.Locate, *message.Located, *message.Published:
+	case *message.ClaimVote, *message.Claimed, *message.SignedBlock, *message.Locate, *message.Located, *message.Published, *message.Sending:
 		return traits{rank: sale}
 	case *message.Fetch:
 		if !m.ReadBack {

@@ -108,8 +108,12 @@ type Fetch struct {
 	ReadBack bool
 }
 
-// Sending answers a read-back's Fetch at once, since the payload may be long in coming.
-type Sending struct{ Ref auction.Ref }
+// Sending answers a read-back's Fetch at once, since the payload may be long in coming. It answers a signed block's if the payload is large.
+type Sending struct {
+	Ref auction.Ref
+	// Takes is set in the second case, and is how long the sender's link needs.
+	Takes time.Duration `level:"9"`
+}
 
 // Fetched travels with a payload that was asked for.
 type Fetched struct {

@@ -74,6 +74,8 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 		n.delivery.Served(e.Bid)
 	case Deliver:
 		n.delivery.Deliver(e.Request, e.Block, e.Reveal, e.Transit)
+	case Leaving:
+		n.delivery.Leaving(e.To, e.Ref, e.Takes)
 	case Signed:
 		n.delivery.Signed(e.Slot, e.Proposer, e.Root)
 	case Liened:
@@ -205,6 +207,13 @@ type Deliver struct {
 }
 
 func (e Deliver) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Block.Key.Slot }
+
+// Leaving says how long the link needs for a payload that a relay awaits.
+type Leaving struct {
+	To    host.Route
+	Ref   auction.Ref
+	Takes time.Duration
+}
 
 // Signed is a block that bears its proposer's signature, and will not be delivered.
 type Signed struct {

@@ -128,6 +128,8 @@ func (p *process) sendPayload(send host.SendPayload) {
 	p.carrier.Send(send.To, send.Ref, note, transport.Normal, func(bytes int) {
 		if send.Metered != nil {
 			p.stepAfter(0, node.Shipped{Bid: send.Metered, Bytes: bytes})
+		} else if takes := time.Duration(bytes) * time.Second / (4 * bytesPerSecond); send.AwaitedBy != nil {
+			p.stepAfter(0, node.Leaving{To: *send.AwaitedBy, Ref: send.Ref, Takes: takes})
 		}
 	})
 }

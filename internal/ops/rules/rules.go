@@ -26,9 +26,11 @@ import (
 )
 
 const (
-	method rpc.Method = "chain/1/rules"
-	// patience leaves a block that proves valid half of its second, if a voter is down.
-	patience = auction.DeliveryTime / 2
+	method   rpc.Method = "chain/1/rules"
+	patience            = auction.DeliveryTime / 2
+	// briefPatience is for a voter whose rules have been heard before, once a quorum has answered.
+	// It covers any link on which the second is promised, and leaves a block that proves valid the rest of it.
+	briefPatience = auction.DeliveryTime / 4
 )
 
 // answer is a voter's word. Only Own is kept, or a wrong rule would go round the voters for ever.
@@ -79,7 +81,7 @@ func (p *Pool) Check(ctx context.Context, block *eth.SignedBlock) error {
 	if err := block.CheckRules(network, told.With(p.Known())); err != nil {
 		return err
 	}
-	if !p.roster().Members().IsQuorum(func(id roster.RelayID) bool { return answered[id] }) {
+	if !p.isQuorum(answered) {
 		return auction.Refuse(auction.Unavailable, "too few voters have said whether a block may have an attester slashing")
 	}
 	return nil
@@ -107,18 +109,48 @@ func (p *Pool) voters() []config.Member {
 	return slices.DeleteFunc(slices.Clone(p.roster().Relays), func(m config.Member) bool { return !m.Voter })
 }
 
+func (p *Pool) isQuorum(answered map[roster.RelayID]bool) bool {
+	return p.roster().Members().IsQuorum(func(id roster.RelayID) bool { return answered[id] })
+}
+
 func (p *Pool) ask(ctx context.Context, voters []config.Member) (told eth.Rules, answered map[roster.RelayID]bool) {
-	replies := p.survey.Ask(ctx, patience, voters, struct{}{})
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	type reply struct {
+		from   roster.RelayID
+		answer *answer
+	}
+	replies := make(chan reply, len(voters))
+	for _, m := range voters {
+		go func() { replies <- reply{m.ID, p.askOne(ctx, m)} }()
+	}
 	answered = map[roster.RelayID]bool{}
-	for i, reply := range replies {
-		if reply.Answer != nil {
-			p.heard[reply.Relay], answered[voters[i].ID] = reply.Answer.Own, true
-			told = told.With(reply.Answer.Known)
+	brief, lapsed := time.After(briefPatience), false
+	for awaited := len(voters); awaited > 0 && (!lapsed || !p.isQuorum(answered) || !p.hasHeard(voters)); {
+		select {
+		case <-brief:
+			lapsed = true
+		case r := <-replies:
+			if awaited--; r.answer != nil {
+				told, answered[r.from] = told.With(r.answer.Known), true
+			}
 		}
 	}
 	return told, answered
+}
+
+func (p *Pool) askOne(ctx context.Context, voter config.Member) *answer {
+	said := p.survey.Ask(ctx, patience, []config.Member{voter}, struct{}{})[0].Answer
+	if said != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.heard[voter.Name] = said.Own
+	}
+	return said
+}
+
+func (p *Pool) hasHeard(voters []config.Member) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !slices.ContainsFunc(voters, func(m config.Member) bool { _, heard := p.heard[m.Name]; return !heard })
 }
 
 // Gap is a rule that a node lacks, or starts later than others do.

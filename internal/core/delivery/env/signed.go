@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -20,6 +21,8 @@ type SignedBlock struct {
 	Twins []auction.Key
 	// Unannounced is set if the relay started too late to hear the auction's attributes. Key then has none, and the duties named the proposer.
 	Unannounced bool
+	// Waited is how long the relay has had it, while voters said which rules it must keep.
+	Waited time.Duration
 }
 
 func (b *SignedBlock) Fits(key auction.Key) bool {

@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/hedge"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -20,13 +21,36 @@ type Fetch struct {
 	ReadBack bool
 	// asked counts the tries in each region.
 	asked map[roster.Region]int
+	// refs are the payloads that have been asked for. sender has said that one will have come by sentBy.
+	refs   []auction.Ref
+	sender roster.RelayID
+	sentBy time.Duration
 	// Bid is set once its payload has come.
 	Bid *auction.Bid
+}
+
+// Expect puts off the next try while a holder sends a large payload. Each further one would send it all over the same link.
+func (f *Fetch) Expect(holder roster.RelayID, m *message.Sending, now time.Duration) {
+	if by := now + m.Takes + m.Takes/4 + FetchSlack; m.Takes > 0 && by > f.sentBy && slices.Contains(f.refs, m.Ref) {
+		f.sender, f.sentBy = holder, by
+	}
+}
+
+// Leaving tells a fetch's asker how long its payload will take, if that is longer than it would wait. Payloads leave one after another.
+func (d *Locator) Leaving(to host.Route, ref auction.Ref, takes time.Duration) {
+	d.sendingUntil = max(d.sendingUntil, d.Now) + takes
+	if takes = d.sendingUntil - d.Now; takes > FetchSlack && d.Level >= level.Facts {
+		d.Send(to, &message.Sending{Ref: ref, Takes: takes})
+	}
 }
 
 // FetchPayload asks the next holder of a wanted bid, if that is due. Only the first try rests
 // on gossip, which may name holders that were cut off too lately for anyone to have noticed.
 func (d *Locator) FetchPayload(f *Fetch, s *Search, wants func(*auction.Bid) bool) (holder host.Route, asked bool) {
+	if f.sentBy != 0 && !d.Due(f.sentBy) && d.Peers.Able(f.sender, message.Answers, d.Now) {
+		d.WakeAt(d.Now + FetchSlack)
+		return holder, false
+	}
 	first := f.Holders.Tries() == 0
 	copies := slices.DeleteFunc(slices.Clone(s.Copies), func(r Replica) bool { return !wants(r.Bid) })
 	if first {
@@ -53,7 +77,9 @@ func (d *Locator) FetchPayload(f *Fetch, s *Search, wants func(*auction.Bid) boo
 		if len(held) == 0 {
 			held = slices.DeleteFunc(slices.Clone(s.Hints), elsewhere)
 		}
-		d.Send(holder, &message.Fetch{Ref: held[d.Random.IntN(len(held))].Bid.Ref(), ReadBack: f.ReadBack})
+		ref := held[d.Random.IntN(len(held))].Bid.Ref()
+		f.refs = append(f.refs, ref)
+		d.Send(holder, &message.Fetch{Ref: ref, ReadBack: f.ReadBack})
 	}
 	for _, r := range s.Hints {
 		if first && r.Holder != holder {

@@ -5,8 +5,14 @@
 package locate
 
 import (
+	"time"
+
 	"github.com/tollgate-relay/tollgate/internal/core/delivery/env"
 )
 
 // Locator asks and answers questions about a block's bids. Each Search and Fetch belongs to its caller.
-type Locator struct{ *env.Env }
+type Locator struct {
+	*env.Env
+	// sendingUntil is when the payloads that were fetched for signed blocks should all have left.
+	sendingUntil time.Duration
+}

@@ -127,7 +127,7 @@ func (d *Releaser) admit(signed env.SignedBlock) (*block, *auction.Refusal) {
 		return nil, manyBlocks
 	}
 	d.contest(&signed, rivalled)
-	b := &block{SignedBlock: signed, cameAt: d.NetworkTime, giveUpAt: d.giveUpAt(slot), vetting: publication{alone: true}, ballot: newBallot(d.Now)}
+	b := &block{SignedBlock: signed, cameAt: d.NetworkTime - signed.Waited, giveUpAt: d.giveUpAt(slot), vetting: publication{alone: true}, ballot: newBallot(d.Now)}
 	b.search = d.locator.NewSearch(slot, signed.BlockHash, b.Unlocks)
 	d.blocks = append(d.blocks, b)
 	return b, nil
@@ -144,6 +144,8 @@ func (d *Releaser) advanceBlock(b *block) (finished bool) {
 		switch p := &b.publication; {
 		case refusal != nil:
 			d.Refuse(r.id, refusal)
+		case !r.reveal && !p.done && !b.search.IsEmpty() && d.claims.ClaimOf(b.Turn()).IsPublished(b.Root):
+			d.Emit(host.Answer{Request: r.id, Bid: b.search.Any()}) // the answer needs no payload
 		case p.done && (!r.reveal || d.Due(r.revealAt(p.doneAt))):
 			d.Emit(host.Answer{Request: r.id, Bid: b.fetch.Bid})
 		case !p.done && d.Due(r.giveUpAt):

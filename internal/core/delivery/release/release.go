@@ -21,6 +21,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/delivery/record"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // Releaser has a relay's signed blocks in hand, and its beacon nodes' attempts at them.
@@ -65,6 +66,13 @@ func (d *Releaser) TickNodes() {
 func (d *Releaser) OnLocated(from host.Route, reply *message.Located) {
 	for _, b := range d.blocks {
 		b.search.Take(from, reply, d.Now)
+	}
+}
+
+// OnSlowPayload takes a holder's word that a payload is on its way, and how long it will be.
+func (d *Releaser) OnSlowPayload(holder roster.RelayID, m *message.Sending) {
+	for _, b := range d.blocks {
+		b.fetch.Expect(holder, m, d.Now)
 	}
 }
 
