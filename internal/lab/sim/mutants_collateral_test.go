@@ -6,7 +6,7 @@ var collateralMutants = []mutant{
 	{"a claim names its block's pledges", Secured, "delivery/release/ballot.go", "v.name(d.pledges(b), d.Now)", ""},
 	{"a claim waits for the list of builders", Secured, "delivery/release/block.go", "case !d.knowsPledges(b):", "case false:"},
 	{"a lien reaches a roster's successor", Secured, "collateral/liens.go", "l.stage == unwritten || l.stage == synced && k.node.MakesWay() {\n\t\t\tk.write(l, k.node.MakesWay())", "l.stage == unwritten {\nk.write(l, false)"},
-	{"a lien that a refill missed goes to a quorum", Secured, "collateral/liens.go", "sinceRefill < host.VoteExpiry", "false"},
+	{"a lien that a refill missed goes to a quorum", Secured, "collateral/liens.go", "sinceRefill < k.KeptExpiry()", "false"},
 	{"a roster that makes way takes no pledge", Delivered, "node/collateral.go", "Changing() bool { return v.n.handover.UnderWay() }", "Changing() bool { return false }"},
 	{"a change waits for the pledges that were taken", Delivered, "membership/handover/pledges.go", " || h.state.Begun() && h.pledges.Outstanding()", ""},
 	{"a change waits for an earlier run's pledges", Delivered, "collateral/collateral.go", "!k.node.RanSinceOpening(first)", "false"},

@@ -244,6 +244,17 @@ var stories = map[string]string{
 	"no stake is bid without a former builder's last payload": "TestAMoveToAnotherBuilderLosesNoMissAndNoTakings",
 	"a young builder's audit reads back to the book":          "TestAMoveToAnotherBuilderLosesNoMissAndNoTakings",
 
+	"a synced vote counts for the slot":           "TestABlockIsReleasedThoughEveryRoundTripTakesOverASecond",
+	"old votes and unsynced ones do not mix":      "TestOldVotesAndUnsyncedOnesMakeNoQuorum",
+	"a voter reloads its votes":                   "TestVotersWhoseOldVotesStillCountReleaseNoOtherBlock",
+	"a voter that cannot read its votes sits out": "TestVotersWhoseOldVotesStillCountReleaseNoOtherBlock",
+	"a restored voter sits out":                   "TestVotersWhoseOldVotesStillCountReleaseNoOtherBlock",
+	"an unsynced vote needs a warning on disk":    "TestAQuorumThatForgetsOneBlockReleasesNoOther",
+	"a voter heeds that warning after a reboot":   "TestAQuorumThatForgetsOneBlockReleasesNoOther",
+	"a sound disk lets a rebooted voter vote":     "TestABlockIsReleasedThoughEveryMachineHasRebootedSinceItsHeader",
+	"a disk that cannot be warned stops headers":  "TestNoHeaderIsServedOnceDisksHaveStalledAheadOfTheSlot",
+	"voters hear of every signed block":           "TestAProposersOtherBlockAtOneRelayKeepsThePayloadAtEvery",
+
 	"a payload waits for its sale to be on disk":            "TestABlockIsRecordedThoughSlowDisksLosePowerAsItIsPublished",
 	"only a broadcast is proof":                             "TestNoPayloadIsGivenForABlockThatNodesOnlyTook",
 	"a late block needs votes":                              "TestAGloasBlockThatCannotReachTheAttestersGetsNoEnvelopeBeforeTheyVote",
