@@ -88,3 +88,23 @@ func TestOneNodesWrongRuleWithholdsNoEnvelopeFromABlockWithTheVotes(t *testing.T
 	n.Plan.Gossip(block)
 	n.awaitEnvelope(t, bid, n.eth.SlotStart(a.Slot).Add(n.eth.PayloadDue(a.Slot)))
 }
+
+func TestANodeThatLacksARuleOfTheQuorumsIsGivenNoPayload(t *testing.T) {
+	const rule = "SOME_LATER_RULE_EPOCH"
+	n := startRegistered(t)
+	for _, relay := range []int{usWest, euWest, euNorth, tokyo} {
+		n.Feed(relay).SetRules(eth.Rules{rule: 0})
+	}
+	for _, relay := range []int{usWest, euWest, euNorth, tokyo} {
+		n.awaitStatus(t, relay, func(s status.Status) bool { return s.BeaconNodes[0].Rules.From(rule) == 0 })
+	}
+	n.awaitStatus(t, usEast, func(s status.Status) bool { return s.Rules.From(rule) == 0 })
+	n.nextAuction() // a round in which it hears them all
+	slot := n.nextAuction()
+	n.bid(t, usEast, slot.Final(), 100*gwei)
+	sleepUntil(slot.Start)
+	n.propose(t, usEast, slot.Final(), n.header(t, usEast, slot.Final()))
+	for _, p := range n.Recorder.History().Publications {
+		require.NotEqual(t, "us-east", p.Region)
+	}
+}

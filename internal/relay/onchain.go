@@ -74,6 +74,7 @@ func (r *Relay) publishAlone(job delivery.Publish) {
 	ctx, cancel := context.WithTimeout(context.Background(), publishLimit)
 	defer cancel()
 	verdict, detail := r.beacon.PublishBlock(ctx, job.Slot, job.Root, job.Block)
+	job.Accused = r.beacon.Accuses(job.Root)
 	r.driver.step(node.Published{Publish: job, Verdict: verdict, Detail: detail})
 	if verdict != auction.Held {
 		r.log.Warn("no beacon node took a block", "slot", job.Slot, "root", job.Root.String(), "reason", detail)

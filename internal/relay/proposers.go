@@ -141,6 +141,7 @@ func (r *Relay) publish(job delivery.Publish) {
 	if verdict.IsPublic() {
 		r.ledger.Published(job.Bid)
 	}
+	job.Accused = r.beacon.Accuses(job.Root)
 	r.slots.Published(job.Bid, time.Since(start), verdict, detail)
 	r.driver.step(node.Published{Publish: job, Verdict: verdict, Detail: detail})
 	if !verdict.IsPublic() {

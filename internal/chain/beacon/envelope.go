@@ -127,7 +127,7 @@ func (t *holding) isFresh(root auction.Hash) bool {
 
 // hasJustTaken reports whether the node has just passed a block from this relay. That spares the first envelope two requests.
 func (n *node) hasJustTaken(root auction.Hash) bool {
-	return n.took.Swap(nil).isFresh(root) && !n.calledEquivocation(root) && n.isKnownFit()
+	return n.took.Swap(nil).isFresh(root) && !n.calledEquivocation(root) && n.isKnownFit() && !n.outdated.Load()
 }
 
 func (n *node) isKnownFit() bool {

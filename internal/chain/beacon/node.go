@@ -51,11 +51,13 @@ type node struct {
 	losesQueries atomic.Bool
 	// frozen is set if the last probe had no answer in time.
 	frozen atomic.Bool
+	// outdated is set while its spec lacks a rule that is in force.
+	outdated atomic.Bool
 	// peerless is set if it last said that it has no peers.
 	peerless atomic.Bool
-	// withheld is the latest block that the node called an equivocation.
-	withheld atomic.Pointer[auction.Hash]
-	answers  answers
+	// withheld is the latest block that the node called an equivocation, and accused the latest of which its words can mean only that.
+	withheld, accused atomic.Pointer[auction.Hash]
+	answers           answers
 	// shown is the latest known block that a look has found on its chain, until an envelope relies on that.
 	shown atomic.Pointer[auction.Hash]
 	// took is the latest Gloas block that it passed when given it alone, and listed the latest that it gave as its slot's.

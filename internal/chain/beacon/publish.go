@@ -139,6 +139,8 @@ func (n *node) whyNotPublish(ctx context.Context) string {
 		return errLosesQueries.Error()
 	} else if n.peerless.Load() {
 		return errNoPeers.Error()
+	} else if n.outdated.Load() {
+		return "its spec lacks a consensus rule that most voters' nodes have: upgrade it"
 	}
 	if !n.isKnownSafe() {
 		asked := time.Now()

@@ -36,6 +36,17 @@ func (c *Client) Rules() eth.Rules {
 	return rules
 }
 
+// Require keeps blocks from each node whose spec lacks one of some rules in an epoch. It may take a block that the chain rejects.
+func (c *Client) Require(rules eth.Rules, epoch uint64) {
+	for _, f := range c.feeds {
+		own, lacks := f.node.lastRules(), false
+		for name, from := range rules {
+			lacks = lacks || own != nil && from <= epoch && own.From(name) > epoch
+		}
+		f.node.outdated.Store(lacks)
+	}
+}
+
 // lastRules is nil until the node's spec has been read.
 func (n *node) lastRules() eth.Rules {
 	if rules := n.rules.Load(); rules != nil {

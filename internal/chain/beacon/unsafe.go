@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 )
 
 // The problems of nodes that would make an invalid block's payload public.
@@ -50,8 +52,12 @@ func releaseOfLodestar(client string) (release []int) {
 }
 
 // AllowUnsafePublishing lets the client use nodes that may broadcast an invalid block.
-// It must come before any call to Follow or Publish.
+// It must come before any call to Follow or Publish. On mainnet it does nothing, since one member's setting would risk every builder's payloads.
 func (c *Client) AllowUnsafePublishing() {
+	if c.network != nil && c.network.GenesisValidatorsRoot == eth.MainnetValidatorsRoot {
+		c.logger.Warn("unsafe_publishing is for test chains, and has no effect on mainnet")
+		return
+	}
 	for _, f := range c.feeds {
 		f.node.unsafe = true
 	}

@@ -1,7 +1,9 @@
 package beacon
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
@@ -91,4 +94,25 @@ func TestANodeBehindAProxyThatDropsQueriesIsSentNoBlock(t *testing.T) {
 		client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("block"), time.Minute)
 		require.EqualValues(t, 1, blocks.Load())
 	})
+}
+
+func TestUnsafePublishingDoesNothingOnMainnet(t *testing.T) {
+	for root, sent := range map[auction.Hash]int{eth.MainnetValidatorsRoot: 0, {1}: 1} {
+		client, blocks := takesAnything("Caplin/3.5.5")
+		client.network, client.logger = &eth.Network{GenesisValidatorsRoot: root}, slog.New(slog.DiscardHandler)
+		client.AllowUnsafePublishing()
+		client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("an invalid block"), time.Minute)
+		require.EqualValues(t, sent, blocks.Load())
+	}
+}
+
+func TestOneMembersTrustInAClientLeaksNoPayload(t *testing.T) {
+	client, blocks := takesAnything("Stranger/v1")
+	client.TrustClients([]string{"Stranger"})
+	client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("an invalid block"), time.Minute)
+	var breach error
+	if blocks.Load() > 0 {
+		breach = errors.New("a node that validates nothing was given a payload, on one member's word")
+	}
+	knownbug.Expect(t, "U5", breach)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"regexp"
+	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
@@ -14,7 +15,9 @@ import (
 var (
 	saysInvalidPayload = regexp.MustCompile(`(?i)RejectedByExecutionEngine|EXECUTION_ENGINE_INVALID|INVALID\w* payload from execution engine|invalid execution payload|execution payload is invalid`)
 	saysEquivocation   = regexp.MustCompile(`(?i)equivoc|slashable|repeat_?proposal|proposer has already been seen`)
-	saysDuplicate      = regexp.MustCompile(`(?i)duplicate|already`)
+	// The other words for an equivocation may be said of the same block, while a node imports it.
+	saysRival     = regexp.MustCompile(`(?i)equivoc|slashable`)
+	saysDuplicate = regexp.MustCompile(`(?i)duplicate|already`)
 	// Nimbus says this of an envelope that it has broadcast, and not imported.
 	saysNotAdded = regexp.MustCompile(`envelope failed to add to the chain`)
 	// Lighthouse says this of one that has passed its engine and been broadcast, while it lacks some of the blobs' columns.
@@ -46,6 +49,9 @@ func (e *statusError) refuses() bool { return e.status == http.StatusBadRequest 
 func (n *node) judge(ctx context.Context, root auction.Hash, answer *statusError) auction.Verdict {
 	filled := answer.says(saysSlotFilled)
 	if answer.says(saysEquivocation) && !filled {
+		if answer.says(saysRival) {
+			n.accused.Store(&root)
+		}
 		if n.withheld.Store(&root); answer.refuses() {
 			return auction.Rejected
 		}
@@ -89,6 +95,14 @@ func (n *node) neverVouches() bool { return !n.unsafe && n.mayBe("grandine") }
 func (n *node) calledEquivocation(root auction.Hash) bool {
 	withheld := n.withheld.Load()
 	return withheld != nil && *withheld == root
+}
+
+// Accuses reports whether some node has said that a block's proposer signed another.
+func (c *Client) Accuses(root auction.Hash) bool {
+	return slices.ContainsFunc(c.feeds, func(f *feed) bool {
+		accused := f.node.accused.Load()
+		return accused != nil && *accused == root
+	})
 }
 
 func hasStatus(err error, status int) bool {

@@ -206,6 +206,8 @@ type Published struct {
 	Alone   bool
 	Verdict auction.Verdict
 	Detail  string
+	// Accused is set if one of the sender's beacon nodes says that the proposer has signed another block.
+	Accused bool `level:"9"`
 }
 
 // Testimony tells the voters what the sender's beacon nodes have made of a claimed block's payload.

@@ -227,7 +227,7 @@ var stories = map[string]string{
 	"a region has more than two holders, if it has the voters": "TestABareQuorumDeliversThoughItHasLostEveryHolderThatItCan",
 	"a stuck disk stops only the slots that it lacks":          "TestASlotIsSoldWhileEveryDiskIsStuckOnTheNext",
 	"only a quorum moves the window":                           "TestTwoVotersThatRunAheadMoveNobodysWindow",
-	"a voter that resumes merges its checkpoint":               "TestAClaimOutlastsACrashOfEveryRelay",
+	"a voter that resumes merges its checkpoint":               "TestAnUnsyncedVoteOutlastsACrashOfEveryVoter",
 	"a quorum settles no tie for the higher bid":               "TestWordsThatAreMissingDoNotCountForTheHigherBid",
 
 	"a refusal waits for a quorum's ceiling":           "TestARefusalWaitsForItsCeiling",
@@ -260,7 +260,7 @@ var stories = map[string]string{
 	"a late block needs votes":                              "TestAGloasBlockThatCannotReachTheAttestersGetsNoEnvelopeBeforeTheyVote",
 	"a voter goes on until its own node has the envelope":   "TestVotersRevealAnEnvelopeThatAPeerlessNodeSwallowed",
 	"freshness moves only after the merge":                  "TestABidThatComesLateIsDueByTheFreshnessBeforeIt",
-	"recovery restores claims":                              "TestAClaimOutlastsACrashOfEveryRelay",
+	"recovery restores claims":                              "TestAnUnsyncedVoteOutlastsACrashOfEveryVoter",
 	"a replaceable bid outbids nothing":                     "TestAPledgedBidThatFailsOutbidsNothingAndIsWithdrawn",
 	"the attributes that a quorum announces are served":     "TestOneRegionsWrongBeaconRootWinsNothing",
 	"a ceiling ends a bid that came before it":              "TestARefusedReplacementEndsOnlyABidThatItLowers",

@@ -3,6 +3,7 @@
 // One outdated node that takes a block is enough to give its payload away. So a relay applies a rule that any
 // voter's node has, before its own nodes see the block. A node with a wrong rule can then cost only blocks that break it.
 // From Gloas on it only delays them, since such a block gets its envelope once it has the votes.
+// A rule that this version cannot apply keeps blocks from the nodes that lack it, once a quorum's have it.
 package rules
 
 import (
@@ -92,6 +93,9 @@ func (p *Pool) Run(ctx context.Context, log *slog.Logger) {
 	var logged []Gap
 	for round := 0; ; round++ {
 		p.ask(ctx, survey.OnePerRegion(p.voters(), round))
+		network := p.chain.Network()
+		next := network.SlotAt(time.Now()) + 1
+		p.chain.Require(p.unchecked(), network.Epoch(next))
 		gaps := Gaps(p.chain.Status(), p.Known())
 		for _, gap := range gaps {
 			if !slices.Contains(logged, gap) {
@@ -99,10 +103,29 @@ func (p *Pool) Run(ctx context.Context, log *slog.Logger) {
 			}
 		}
 		logged = gaps
-		if network := p.chain.Network(); !wait.Until(ctx, network.Midway(network.SlotAt(time.Now())+1)) {
+		if !wait.Until(ctx, network.Midway(next)) {
 			return
 		}
 	}
+}
+
+// unchecked returns the rules that a relay cannot apply itself, and that a quorum's nodes have. Each is from the epoch by which they do.
+func (p *Pool) unchecked() eth.Rules {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	agreed, byID := eth.Rules{}, map[roster.RelayID]eth.Rules{}
+	for _, m := range p.voters() {
+		byID[m.ID] = p.heard[m.Name]
+	}
+	for _, rules := range byID {
+		for name, from := range rules {
+			has := func(id roster.RelayID) bool { return byID[id].From(name) <= from }
+			if name != eth.NoAttesterSlashings && from < agreed.From(name) && p.roster().Members().IsQuorum(has) {
+				agreed[name] = from
+			}
+		}
+	}
+	return agreed
 }
 
 func (p *Pool) voters() []config.Member {

@@ -10,6 +10,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/delivery/locate"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 const (
@@ -49,6 +50,8 @@ type block struct {
 	search *locate.Search
 	fetch  locate.Fetch
 	ballot ballot
+	// accusedIn is the first region in which a beacon node has said that the block has a rival.
+	accusedIn *roster.Region
 	// passedOver are the unmarked copies that beacon nodes have refused.
 	passedOver []auction.Hash
 	// vetting is of a Gloas block alone, and publication of a block with its payload.

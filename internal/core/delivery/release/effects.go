@@ -12,6 +12,8 @@ type Publish struct {
 	message.PublishFor
 	// Bid has its payload in memory. It is nil if a Gloas block is to go alone.
 	Bid *auction.Bid
+	// Accused is for the caller to set, with the verdict, if a node says that the proposer has signed another block.
+	Accused bool
 	// Roster is for the caller to note which node asked.
 	Roster roster.Fingerprint
 }

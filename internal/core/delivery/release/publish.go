@@ -184,6 +184,9 @@ func (d *Releaser) OnPublished(from roster.RelayID, m *message.Published) {
 		case !m.Alone && b.publication.rounds > 0:
 			d.takeVerdict(&b.publication, from, m)
 		}
+		if b.Root == m.Root && m.Accused {
+			d.takeAccusation(b, from)
+		}
 	}
 }
 

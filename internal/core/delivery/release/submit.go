@@ -7,6 +7,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery/env"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
@@ -126,6 +127,7 @@ func (d *Releaser) Published(job Publish, verdict auction.Verdict, detail string
 	}
 	c := d.claims.ClaimOf(job.turn())
 	news, known := job.News(verdict, detail), !job.Alone() && c.IsPublished(job.Root)
+	news.Accused = job.Accused && d.Level >= level.Facts
 	// Nodes that say less than is known are importing it, or lagging.
 	if known && c.IsImported(job.Root) {
 		news = job.News(auction.Broadcast, "")

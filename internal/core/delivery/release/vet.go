@@ -1,8 +1,11 @@
 package release
 
 import (
+	"time"
+
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery/env"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // From Gloas on the co-op pays for a block that gets no envelope, so a claim must not go to a block that cannot reach
@@ -19,6 +22,20 @@ func (d *Releaser) contest(signed *env.SignedBlock, rivalInHand bool) {
 		d.claims.Compare(t, signed.Root)
 	default:
 		d.claims.NoteSigned(t, signed.Root, true)
+	}
+}
+
+// accusedPause is about how long a node takes to import a block that it has heard of, and so to show it.
+const accusedPause = 400 * time.Millisecond
+
+// takeAccusation weighs a node's word that there is a rival, which it may not have imported. One node may be wrong, so its word
+// only keeps the payload from other nodes for a moment. Two regions' are believed.
+func (d *Releaser) takeAccusation(b *block, from roster.RelayID) {
+	switch region := d.Roster.RegionOf(from); {
+	case b.accusedIn == nil:
+		b.accusedIn, b.publication.nextRound = &region, d.After(accusedPause)
+	case *b.accusedIn != region:
+		d.claims.Contest(b.Turn())
 	}
 }
 
