@@ -246,6 +246,7 @@ var stories = map[string]string{
 
 	"a synced vote counts for the slot":           "TestABlockIsReleasedThoughEveryRoundTripTakesOverASecond",
 	"old votes and unsynced ones do not mix":      "TestOldVotesAndUnsyncedOnesMakeNoQuorum",
+	"a recovering voter grants no claim":          "TestVotersWhoseOldVotesStillCountReleaseNoOtherBlock",
 	"a voter reloads its votes":                   "TestVotersWhoseOldVotesStillCountReleaseNoOtherBlock",
 	"a voter that cannot read its votes sits out": "TestVotersWhoseOldVotesStillCountReleaseNoOtherBlock",
 	"a restored voter sits out":                   "TestVotersWhoseOldVotesStillCountReleaseNoOtherBlock",
