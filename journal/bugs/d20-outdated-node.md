@@ -28,3 +28,6 @@ Now a Gloas block on the chain that breaks only a rule from a node's spec is dou
 A later rule that this version does not know is only reported. Any key of a spec that ends in `_EPOCH` and is no fork's, count or constant is taken for one. The rule ends at Izar, which relays do not serve yet.
 
 **Test.** `TestAnOutdatedBeaconNodeGivesNoPayloadAway`, on running relays. With both checks taken out it got the payload.
+
+**A later rule, since.** A node whose spec lacks a rule that is in force at a quorum's nodes is now given no block, unless that has the votes. One node's wrong key thus stops nothing. It costs that relay's proposers a crossing to a peer's node.
+`TestANodeThatLacksARuleOfTheQuorumsIsGivenNoPayload` shows it on running relays. A rule that only a minority has is still only reported.

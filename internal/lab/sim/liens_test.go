@@ -72,6 +72,7 @@ func TestCollateralIsSpentOnceAcrossARosterChange(t *testing.T) {
 		}
 		s.runUntil(s.slotStart(1))
 		require.Same(t, next, s.latestRoster().File)
+		s.pledging.refilledAt = -time.Minute // a recent refill would send the lien to a quorum too
 		s.cut(only(s.relays[0], s.relays[1], s.relays[4]), only(s.relays[2]), time.Minute)
 		s.deliver(signed, s.relays[4], false)
 		s.runFor(deliveryLimit)
