@@ -29,8 +29,14 @@ func TestOnlyAPublishedBlockIsRevealedAndNoneIsCalledRejected(t *testing.T) {
 	orphan.Message.ParentRoot[0]++
 	orphan.Sign(n.eth, ethtest.Validator(int(parent.Attributes.ProposerIndex)))
 	n.insist(t, euWest, blocksV1, sszType, orphan.SSZ()).requireRefusal(t, auction.BlockMismatch)
+	n.insist(t, euWest, blocksV1, sszType, header.SignBlock(n.eth, parent.Attributes).SSZ()).requireRefusal(t, auction.Equivocation)
 	require.Empty(t, n.Recorder.History().Publications)
 
+	slot = n.nextAuction()
+	parent = slot.Final()
+	n.bid(t, usEast, parent, 100)
+	sleepUntil(slot.Start)
+	header = n.header(t, euWest, parent)
 	n.propose(t, euWest, parent, header)
 	n.propose(t, tokyo, parent, header) // whose node refuses the block while it imports it
 }

@@ -16,4 +16,4 @@ Before Gloas voters now ask their nodes for the slot's block too. A node's bare 
 **Tests.** `TestAnyOtherBlockOfTheProposerHoldsThePayloadBack`, `TestOneRegionsWordOfARivalPausesABlockAndTwoRegionsStopIt`, and `TestAProposersOtherBlockAtOneRelayKeepsThePayloadAtEvery`, which has a mutant.
 
 **Changed tests.** Three stories of liens sent a second block before the first had left, and needed the first to win. Two now keep the blocks apart for longer, and the third gets its stale votes from one block that two keys pledged. Each still catches its mutant.
-`TestABidThatNeverExistedIsUnknown` sends one block twice, and `TestOnlyATimelyValidLoneBlockGetsItsEnvelope` gives its invalid block a slot of its own.
+`TestABidThatNeverExistedIsUnknown` sends one block twice, and two end-to-end tests that signed two blocks for a slot now expect `equivocation` there, and go on in the next slot.

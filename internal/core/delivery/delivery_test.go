@@ -53,6 +53,8 @@ func (soundNode) Witnessed(auction.Slot) bool { return true }
 
 func (soundNode) Inherited(auction.Slot) bool { return false }
 
+func (soundNode) HandedOver(auction.Slot) bool { return false }
+
 func (soundNode) Fenced(auction.Slot) bool { return false }
 
 func (soundNode) TellFollowers(message.Message) {}

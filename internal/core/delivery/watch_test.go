@@ -128,3 +128,16 @@ func TestAFollowerDoesNotStandByForABlockThatNobodyHasClaimed(t *testing.T) {
 	b.runFor(ms)
 	require.NotEmpty(t, sent[*message.Locate](b))
 }
+
+type replacedNode struct{ soundNode }
+
+func (replacedNode) HandedOver(auction.Slot) bool { return true }
+
+func TestAReplacedRosterLeavesItsSuccessorsBlocksAlone(t *testing.T) {
+	b := newGloasBench(0).asVoter()
+	b.Node = replacedNode{}
+	b.sees(true)
+	require.Zero(t, b.Tasks())
+	b.runFor(slotDuration)
+	require.Empty(t, b.effects)
+}

@@ -25,4 +25,9 @@ func (v forDelivery) Fenced(slot auction.Slot) bool    { return v.n.handover.Fen
 func (v forDelivery) FeedConnected() bool              { return v.n.feed&message.Publishes != 0 }
 func (v forDelivery) FeedVouches() bool                { return v.n.feed == message.Publishes }
 
+func (v forDelivery) HandedOver(slot auction.Slot) bool {
+	chosen := v.n.handover.State().Chosen
+	return chosen.To != 0 && slot >= chosen.From
+}
+
 func (v forDelivery) TellFollowers(m message.Message) { v.n.gossip.TellFollowers(m) }

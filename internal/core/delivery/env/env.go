@@ -53,6 +53,8 @@ type Node interface {
 	// Inherited reports whether a slot belongs to an earlier roster, and Fenced whether it may belong to a later one.
 	Inherited(auction.Slot) bool
 	Fenced(auction.Slot) bool
+	// HandedOver reports whether it is sure to.
+	HandedOver(auction.Slot) bool
 	// FeedConnected reports whether one of this relay's beacon nodes is up.
 	FeedConnected() bool
 	// FeedVouches reports whether such a node could show that another relay's block is public.

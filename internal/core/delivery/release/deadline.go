@@ -22,7 +22,12 @@ func (d *Releaser) lastEnvelope(slot auction.Slot) time.Duration {
 }
 
 func (d *Releaser) awaitsEnvelope(slot auction.Slot) bool {
-	return d.HasEnvelope(slot) && d.NetworkTime < d.lastEnvelope(slot) && !d.Node.Inherited(slot)
+	return d.HasEnvelope(slot) && d.NetworkTime < d.lastEnvelope(slot) && d.isOurs(slot)
+}
+
+// isOurs is false of a slot that another roster's node looks after.
+func (d *Releaser) isOurs(slot auction.Slot) bool {
+	return !d.Node.Inherited(slot) && !d.Node.HandedOver(slot)
 }
 
 func (d *Releaser) isSupported(b *env.SignedBlock) bool {

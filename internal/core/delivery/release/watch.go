@@ -128,7 +128,7 @@ func (d *Releaser) followed(b *block, refusal *auction.Refusal) {
 
 // seeksRival reports whether a voter should know, before Gloas, of a block that the proposer has published by other means.
 func (d *Releaser) seeksRival(slot auction.Slot) bool {
-	if !d.Self.Voter || d.HasEnvelope(slot) || d.NetworkTime >= d.UnsupportedBy(slot) || len(d.sightings.Edit(slot).blocks) > 0 {
+	if !d.Self.Voter || d.HasEnvelope(slot) || !d.isOurs(slot) || d.NetworkTime >= d.UnsupportedBy(slot) || len(d.sightings.Edit(slot).blocks) > 0 {
 		return false
 	}
 	return slices.ContainsFunc(d.Window.InSlot(slot), func(a *window.Auction) bool {
