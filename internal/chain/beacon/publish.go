@@ -135,11 +135,12 @@ func (c *Client) publishEverywhere(ctx context.Context, root auction.Hash, publi
 
 // whyNotPublish is empty for a node that may be sent a block.
 func (n *node) whyNotPublish(ctx context.Context) string {
-	if n.losesQueries.Load() && !n.unsafe {
+	switch {
+	case n.losesQueries.Load() && !n.unsafe:
 		return errLosesQueries.Error()
-	} else if n.peerless.Load() {
+	case n.peerless.Load():
 		return errNoPeers.Error()
-	} else if n.outdated.Load() {
+	case n.outdated.Load():
 		return "its spec lacks a consensus rule that most voters' nodes have: upgrade it"
 	}
 	if !n.isKnownSafe() {

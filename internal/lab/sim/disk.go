@@ -40,9 +40,8 @@ type disk struct {
 	// proofs outlast even a wipe here, since no stale one may do harm.
 	proofs repairtest.Proofs
 	sales  []delivery.KeptSale
-	// salesLost is set once some cannot be read, and lostVotesIn is the last slot in which that or a wipe may have taken a vote.
-	salesLost   bool
-	lostVotesIn auction.Slot
+	// salesLost is set once some cannot be read.
+	salesLost bool
 	// saleTime, if set, is how long a sale takes to sync.
 	saleTime time.Duration
 	// listed counts the bids in its inventories.
