@@ -29,6 +29,8 @@ type connected struct{ env.Node }
 func (connected) FeedConnected() bool         { return true }
 func (connected) Inherited(auction.Slot) bool { return false }
 
+func (connected) HandedOver(auction.Slot) bool { return false }
+
 // bench is one voter's Releaser as its slot starts. Package delivery tests the parts together.
 type bench struct {
 	*Releaser
