@@ -129,7 +129,7 @@ func (w *writer) write(ctx context.Context, first auction.Slot, held []auction.S
 	} else if w.history, err = w.History(ctx); err != nil {
 		return err
 	}
-	page, end := &Page{First: first, ReadAt: final.Slot, Below: Link{Root: final.Parent, BuiltOn: final.BuiltOn}}, first+w.epoch
+	page, end := &Page{First: first, ByHistory: true, ReadAt: final.Slot, Below: Link{Root: final.Parent, BuiltOn: final.BuiltOn}}, first+w.epoch
 	// A builder that the members have left stays in the books while it has stake, since a former member may spend that.
 	// The pages on each side have those from before the history.
 	keys := w.history.Builders(final.Slot)

@@ -26,6 +26,8 @@ type Page struct {
 	ReadAt   auction.Slot `cbor:"6,keyasint"`
 	// Below leads on to the page before.
 	Below Link `cbor:"7,keyasint"`
+	// ByHistory is unset in v0.7.0's pages, which read the wallet that was agreed as they were written.
+	ByHistory bool `cbor:"8,keyasint,omitzero"`
 }
 
 // Link is what a block says of its parent.

@@ -2,6 +2,7 @@ package books
 
 import (
 	"maps"
+	"math/big"
 	"testing"
 	"time"
 
@@ -110,5 +111,31 @@ func TestAStatementThatLacksFinalSlotsSaysSo(t *testing.T) {
 				require.ErrorContains(t, err, c.failure)
 			}
 		})
+	}
+}
+
+func TestAChangeOfWalletInAnEarlierReleasesPagesIsMarked(t *testing.T) {
+	for _, c := range []struct{ earlier, changed bool }{{true, true}, {true, false}, {false, true}} {
+		w := newWorld()
+		w.sell(w.extend(10), 10e9)
+		w.finish(t, 1)
+		second := w.extend(10)
+		w.sell(second, 10e9)
+		w.finish(t, 2)
+		for first, encoded := range w.pages {
+			page, err := decodePage(encoded)
+			require.NoError(t, err)
+			if page.ByHistory = !c.earlier; c.changed && first == epoch {
+				page.Blocks[second.Slot-first].Wallet = &Movement{After: big.NewInt(10e9).Bytes()}
+			}
+			w.pages[first] = page.encode()
+		}
+		d, err := w.statement(t, Request{By: "slot"})
+		require.NoError(t, err)
+		want := map[auction.Slot]string{}
+		if c.earlier && c.changed {
+			want[second.Slot] = "changed since slot 1"
+		}
+		d.requireDifferences(t, want)
 	}
 }

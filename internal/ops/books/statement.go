@@ -34,6 +34,7 @@ type Summary struct {
 	Unread auction.Slot
 
 	balances  balances
+	seams     seams
 	unreadEnd auction.Slot
 }
 
@@ -156,6 +157,7 @@ func (s *Summary) enter(sheet *worked, visit func(*Line)) {
 	for _, b := range sheet.page.Blocks {
 		s.checkBalances(b.Slot)
 		s.balances.add(b)
+		s.differ(b.Slot, s.seams.add(sheet.page, b))
 		if b.Unchecked && s.has(b.Slot) {
 			s.Wallet.miss(b.Slot)
 		}
@@ -173,7 +175,7 @@ func (s *Summary) miss(first, end auction.Slot) {
 		}
 		s.Unread, s.unreadEnd = s.Unread+end-first, end
 	}
-	s.balances = balances{epoch: s.Epoch, blindUntil: end + owedEpochs*s.Epoch}
+	s.balances, s.seams = balances{epoch: s.Epoch, blindUntil: end + owedEpochs*s.Epoch}, seams{}
 }
 
 func (s *Summary) checkBalances(slot auction.Slot) {

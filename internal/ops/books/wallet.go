@@ -1,6 +1,7 @@
 package books
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -115,4 +116,25 @@ func (c *WalletCheck) difference() string {
 		return ""
 	}
 	return fmt.Sprintf("the wallet and %s ETH of takings from here on are unchecked, up to slot %d, since no simulator gave its balance, or no relay knows which wallet was agreed then", inEther(&c.Unchecked), c.UncheckedTo)
+}
+
+// seams finds where the books pass from one wallet to another, as a balance that jumps between two movements.
+type seams struct {
+	// after is the balance from slot on. inDoubt is set if a page since then may have read a later wallet.
+	after   []byte
+	slot    auction.Slot
+	inDoubt bool
+}
+
+// add says what may be wrong with the slots before a block.
+func (s *seams) add(page *Page, b Block) (doubt string) {
+	if s.inDoubt = s.inDoubt || !page.ByHistory; b.Unchecked {
+		*s = seams{}
+	} else if b.Wallet != nil {
+		if s.slot > 0 && s.inDoubt && !bytes.Equal(s.after, b.Wallet.Before) {
+			doubt = fmt.Sprintf("the wallet was changed since slot %d, and v0.7.0 may have left the old one unchecked in its last epochs", s.slot)
+		}
+		*s = seams{b.Wallet.After, b.Slot, !page.ByHistory}
+	}
+	return doubt
 }

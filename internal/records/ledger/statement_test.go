@@ -24,7 +24,7 @@ import (
 func BenchmarkAYearsStatement(b *testing.B) {
 	blockHash := func(slot auction.Slot) auction.Hash { return sha256.Sum256(fmt.Append(nil, slot)) }
 	l := ledger.WithSales(b, 365*7200, blockHash, func(first auction.Slot) []byte {
-		page := books.Page{First: first, ReadAt: first + 64, Relays: []string{"us-east-1", "eu-west-2", "tokyo-3"}}
+		page := books.Page{First: first, ByHistory: true, ReadAt: first + 64, Relays: []string{"us-east-1", "eu-west-2", "tokyo-3"}}
 		for slot := first; slot < first+32; slot++ {
 			paid := &books.Movement{Before: big.NewInt(5e18).Bytes(), After: new(big.Int).SetUint64(5e18 + 3e16 + uint64(slot)).Bytes()}
 			page.Blocks = append(page.Blocks, books.Block{Slot: slot, Payload: blockHash(slot), Ours: true, Bid: 3e7, Wallet: paid})
