@@ -82,7 +82,7 @@ var gossipMutants = []mutant{
 	},
 	{"an echoed winner is served only once it is stored", Durable, "headers/proof.go", "if bid = v.stored(bid); bid == nil {", "if false {"},
 	{"the runner-up never stands in for a winner that is not stored", Agreed, "headers/proof.go", "return nil, unstored", "return v.lanes.Winner(v.key, v.register, date, v.now), nil"},
-	{"a voter that starts is silent for longer than any lead", Agreed, "visibility/echo.go", "h.Now-t.startedAt < hush*time.Millisecond || ", ""},
+	{"a voter that starts is silent for longer than any lead", Agreed, "visibility/echo.go", "hush = maxLead + memory", "hush = 1"},
 	{"a bid is echoed only once it has left its region", Available, "visibility/expected.go", "(e.held.Has(h.Self.Region) || e.held.Without(entry) != 0) && ", ""},
 	{"a word waits for a region that has missed a beat", Available, "visibility/doubt.go", "-late, -overdue", "-0*late, -overdue"},
 	{"a slow disk does not excuse finishing what a loss has stranded", Available, "replication/finish.go", " && !stranded.Lost", ""},
