@@ -68,7 +68,7 @@ func TestNoBidIsOutbidByOneThatOnlyACutOffRelayKnows(t *testing.T) {
 	for name, cut := range map[string]func(story){
 		"one relay":                 func(s story) { s.partition(only(s.voters(usEast)[0]), 4*time.Second) },
 		"a region":                  func(s story) { s.partition(in(usEast), 4*time.Second) },
-		"a region that still hears": func(s story) { s.cut(in(usEast), group(in(usEast)).others, 4*time.Second) },
+		"a region that still hears": func(s story) { s.cut(in(usEast), in(usEast).others, 4*time.Second) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			tellOfStake(t, func(s story, key auction.Key) {
