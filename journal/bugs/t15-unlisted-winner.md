@@ -1,4 +1,4 @@
-# T15: a served bid is missing from the received bids (open)
+# T15: a served bid is missing from the received bids (fixed)
 
 **Found by** a tester (a model), on [running relays](../last-check-bid-path.md). No acknowledged bid is lost. Earlier releases were not tried.
 
@@ -9,6 +9,6 @@ With no cut and no kill the row is there. So it is if the entry relay is a voter
 **Cause.** From Gloas on, staged copies count toward a bid's receipts. One voter that hears `Valid` can then put the bid in its register, and gossip does the rest.
 But only the entry relay tells holders to mark their copies valid, or a coordinator that finishes a bid which is not yet stored. A copy with no mark is not listed, read back or repaired.
 
-**No fix was tried.** A holder could mark its staged copy when it finds that bid in a register, and the entry relay's mark has not come within a second or so. Marking at once would add a write to every bid.
+**Fix.** A holder that finds its staged copy's bid stored marks it by itself, if nobody has asked within a second (`replication/marks.go`). Marking at once would add a write to every bid. It costs a second write of the mark when the entry relay's is over a second late.
 
-**Test.** `TestAGloasBidThatIsServedIsMarkedThoughItsEntryRelayDies` is expected to fail.
+**Test.** `TestAGloasBidThatIsServedIsMarkedThoughItsEntryRelayDies`, and a mutant.

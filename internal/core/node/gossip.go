@@ -59,6 +59,7 @@ func (n gossiped) Stored(_ *window.Auction, r *window.Record, raised bool) {
 	if !n.Self.Voter {
 		n.Emit(replication.Placed{Bid: r.Bid, At: r.Holders}) // a voter has heard this from the entry relay
 	}
+	n.replication.Stored(r)
 	if raised {
 		n.lanes.Stored(r.Bid)
 		n.admission.Stored(r.Bid)

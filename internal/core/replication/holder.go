@@ -50,7 +50,7 @@ func (r *Replicator) OnCopy(order *message.Copy, bid *auction.Bid) {
 	}
 	if bid.Key.Slot >= r.window.Oldest() {
 		f := r.factsOf(bid.Key.Slot, bid.StepID())
-		f.sentTo = append(f.sentTo, order.Holders.Relays()...)
+		f.sentTo, f.marked = append(f.sentTo, order.Holders.Relays()...), f.marked || !order.Staged
 	}
 	name := message.Write{Slot: bid.Key.Slot, ID: bid.StepID(), Entry: order.Entry, Staged: order.Staged}
 	if group[0] == r.Self.ID {
@@ -81,6 +81,10 @@ func (r *Replicator) retry(w *write) (again bool) {
 
 // Persisted takes the outcome of a Persist.
 func (r *Replicator) Persisted(job Persist, synced bool) {
+	if f := r.facts[job.Bid.StepID()]; f != nil && synced && job.Staged && !f.staged {
+		f.staged = true
+		r.Stored(r.window.Record(job.Bid.StepID()))
+	}
 	r.syncing = slices.DeleteFunc(r.syncing, func(s syncing) bool {
 		if s.write.ID != job.Bid.StepID() || s.write.Staged != job.Staged {
 			return false

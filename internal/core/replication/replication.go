@@ -113,8 +113,9 @@ type Replicator struct {
 	pace    message.Pace
 	timings []timing
 	// As a holder, and as a coordinator.
-	syncing []syncing
-	writes  []*write
+	syncing  []syncing
+	writes   []*write
+	unmarked []unmarked
 	// As a voter.
 	facts    map[auction.Hash]*facts
 	inFlight []*facts
@@ -154,6 +155,7 @@ func (r *Replicator) Tick() {
 	r.tickReplications()
 	r.tickWrites()
 	r.finishStranded()
+	r.markOverdue()
 }
 
 // Forget drops what concerns the slots that have left the window.

@@ -28,6 +28,8 @@ type facts struct {
 	drySince time.Duration
 	// unseconded is set while it lacks a simulator's opinion.
 	unseconded bool
+	// staged is set once this relay has synced a staged copy, and marked once it has been asked for a valid one.
+	staged, marked bool
 	// launch is set if it entered here, and copy if this relay has issued a receipt for it.
 	launch *launch
 	copy   *message.Copy

@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 )
 
 // passUnheard has a bid staged, and its relay's messages lost from just before its verdict.
@@ -55,7 +53,6 @@ func TestAGloasBidThatOnlyADeadRelayKnewToBeValidIsDeliveredAndRecorded(t *testi
 
 // Only a copy that is marked valid is listed as received.
 func TestAGloasBidThatIsServedIsMarkedThoughItsEntryRelayDies(t *testing.T) {
-	var breach error
 	tell(t, func(s story) {
 		s.gloasFrom = 1
 		b, entry := s.newBid(s.bidEarly().Key, 3000, honestBuilders), s.follower(usEast)
@@ -69,10 +66,9 @@ func TestAGloasBidThatIsServedIsMarkedThoughItsEntryRelayDies(t *testing.T) {
 		s.runFor(staleLimit)
 		require.Same(t, b, s.ledger.find(s.header(s.follower(tokyo), b.Key).Bid))
 		if s.runFor(3 * s.slotDuration); !slices.ContainsFunc(s.relays, func(r *relay) bool { return r.disk.bids[b] }) {
-			breach = errors.New("the bid was served, and no disk has it as valid")
+			s.violate(Kept, "the bid was served, and no disk has it as valid")
 		}
 	})
-	knownbug.Expect(t, "T15", breach)
 }
 
 func TestASpoiltTwinThatNobodyWithdrewIsNotRecorded(t *testing.T) {
