@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
 )
 
 // passUnheard has a bid staged, and its relay's messages lost from just before its verdict.
