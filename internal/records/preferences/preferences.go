@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/lru"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -36,12 +37,15 @@ type Table struct {
 	group  *replicated.Group
 	heard  heard
 	lists  *lru.Cache[listName, *eth.AddressList]
+	// stages has a place for each stage of a large request that is under way.
+	stages *semaphore.Weighted
 }
 
 // Open fills in the table's name and rules. Now gives the slot in progress.
 func Open(now func() auction.Slot, config replicated.Config) (*Table, error) {
 	config.Name, config.Format, config.Key, config.Merge, config.Remember = "preferences", format, keyOf, merge, remembered
 	t := &Table{now: now, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), group: cmp.Or(config.Group, new(replicated.Group)), heard: heard{byKey: map[string][]byte{}}}
+	t.stages = semaphore.NewWeighted(stagesAtOnce)
 	t.lists = lru.NewCache[listName, *eth.AddressList](recentLists)
 	config.Group, config.Load, config.Offered = t.group, t.Heed, t.Heed
 	config.Index = t.logTrace

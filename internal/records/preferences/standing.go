@@ -14,10 +14,11 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 	"github.com/tollgate-relay/tollgate/internal/web"
 )
 
-// stageSize validators share a read and a write, and stagesAtOnce of those may be under way for a request.
+// stageSize validators share a read and a write, and stagesAtOnce of those may be under way for all large requests together.
 const stageSize, stagesAtOnce = 512, 16
 
 // TokenDigest is all that relays keep of a token.
@@ -98,14 +99,36 @@ func (t *Table) SetTerms(ctx context.Context, r Request, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	stages := slices.Collect(slices.Chunk(r.Validators, stageSize))
+	validators := slices.Clone(r.Validators)
+	slices.SortStableFunc(validators, func(a, b auction.PublicKey) int { return replicated.ComparePlaces(a[:], b[:]) })
+	stages := slices.Collect(slices.Chunk(validators, stageSize))
 	others, signers := make([][]auction.PublicKey, len(stages)), make([][]auction.PublicKey, len(stages))
+	var isIntact func() bool
+	if len(stages) > 1 && r.Periodic {
+		isIntact = t.catchUp(ctx)
+	}
 	var lapsed atomic.Bool
 	saving, ctx := errgroup.WithContext(ctx)
 	saving.SetLimit(stagesAtOnce)
 	for _, n := range rand.Perm(len(stages)) { // so that tries which are cut short add up
 		saving.Go(func() (err error) {
-			others[n], signers[n], err = t.setStage(ctx, r, stages[n], value, now)
+			if len(stages) > 1 {
+				if t.stages.Acquire(ctx, 1) != nil {
+					return errLapsed
+				}
+				defer t.stages.Release(1)
+			}
+			rest := stages[n]
+			if isIntact != nil {
+				if rest, err = t.confirmRepeats(ctx, r, rest, value, isIntact); err != nil {
+					return err
+				}
+			}
+			stage := t.worthSetting(r, rest)
+			if len(stage) < len(rest) {
+				lapsed.Store(true)
+			}
+			others[n], signers[n], err = t.setStage(ctx, r, stage, value, now)
 			if errors.Is(err, errLapsed) { // later stages may have new validators
 				lapsed.Store(true)
 				return nil
@@ -137,10 +160,10 @@ func (t *Table) setStage(ctx context.Context, r Request, stage []auction.PublicK
 	var repeats, changes [][]byte
 	for i, key := range terms {
 		record, signed := held[string(key)], barsTokens(held[string(stamps[i])])
-		switch standing, _ := termsIn(record); {
+		switch {
 		case !covers(held[string(tokens[i])]):
 			others = append(others, stage[i])
-		case (r.Periodic || signed) && bytes.Equal(standing, value) && isUnrivalled(record, held):
+		case (r.Periodic || signed) && isRepeatedBy(value, record, held):
 			repeats = append(repeats, record) // only a minority may have it
 		case signed:
 			signers = append(signers, stage[i])
@@ -162,6 +185,12 @@ func (t *Table) setStage(ctx context.Context, r Request, stage []auction.PublicK
 		err = errLapsed
 	}
 	return others, signers, err
+}
+
+// isRepeatedBy reports whether a record has some terms, and no change that is under way may beat it.
+func isRepeatedBy(value, record []byte, held map[string][]byte) bool {
+	standing, _ := termsIn(record)
+	return record != nil && bytes.Equal(standing, value) && isUnrivalled(record, held)
 }
 
 var errLapsed = auction.Refuse(auction.Unavailable, "not all terms were set, as the request took too long, or its token was replaced or other terms were signed meanwhile: send it again")

@@ -2,6 +2,7 @@ package replicated
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -86,6 +87,7 @@ func (t *Table) takeIn(keys, records [][]byte) (map[string][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer t.awaitDisk(keys)()
 	found := make(map[string][]byte, len(theirs))
 	var news [][]byte
 	for _, key := range keys {
@@ -125,6 +127,9 @@ func (t *Table) lookUpForFollower(ctx context.Context, keys [][]byte) ([][]byte,
 
 // gather shares its reads. Every relay asks as an auction opens, and on a slow network each asks every voter.
 func (t *Table) gather(ctx context.Context, keys [][]byte) ([][]byte, error) {
+	if len(keys) > fewKeys { // an auction's read must not wait for a pool's
+		return t.readAmong(ctx, &t.gatheringMany, keys)
+	}
 	return t.readAmong(ctx, &t.gathering, keys)
 }
 
@@ -151,6 +156,7 @@ func (t *Table) readRegion(keys [][]byte) ([][]byte, error) {
 }
 
 func (t *Table) lookUp(_ context.Context, keys [][]byte) (records [][]byte, err error) {
+	defer t.awaitDisk(keys)()
 	err = t.Vouch(func() error {
 		for _, key := range keys {
 			held, err := t.stored(key)
@@ -165,3 +171,15 @@ func (t *Table) lookUp(_ context.Context, keys [][]byte) (records [][]byte, err 
 	})
 	return records, err
 }
+
+// awaitDisk has reads of many keys take turns, so that they leave cores and the disk's cache to the rest.
+func (t *Table) awaitDisk(keys [][]byte) (done func()) {
+	if len(keys) <= fewKeys {
+		return func() {}
+	}
+	t.readingMany.Lock()
+	return t.readingMany.Unlock
+}
+
+// ComparePlaces orders keys by where they lie on disk. Neighbours are far cheaper to read together.
+func ComparePlaces(a, b []byte) int { return cmp.Compare(bucketOf(a), bucketOf(b)) }

@@ -100,7 +100,9 @@ type Table struct {
 	// Each step of a record's way out is done in batches.
 	replicating, coordinating, pushing, balloting, canvassing batcher
 	// So are the look-ups for clients, for followers, for this region and for Confirm, and the saving of what they find.
-	sharing, serving, gathering, confirming, absorbing batcher
+	sharing, serving, gathering, gatheringMany, confirming, absorbing batcher
+	// readingMany is held for each read of many keys from the disk.
+	readingMany sync.Mutex
 	// answering is, for each region, the place among its voters of the last to answer.
 	answering [roster.MaxRegions]atomic.Uint32
 
@@ -136,6 +138,7 @@ func Open(config Config) (t *Table, err error) {
 	t.balloting.work, t.canvassing.work = t.ballot, t.canvass
 	t.life, t.close = context.WithCancel(context.Background())
 	t.sharing.work, t.serving.work, t.gathering.work = t.lookUpForOthers, t.lookUpForOthers, t.readRegion
+	t.gatheringMany.work = t.readRegion
 	t.confirming.work = func(keys [][]byte) ([][]byte, error) { return nil, t.confirm(t.life, keys) }
 	t.absorbing.work = func(records [][]byte) ([][]byte, error) { return nil, t.Absorb(records) }
 	config.Group.join(t)
