@@ -73,7 +73,7 @@ type Gateway struct {
 	lookUps  *http.Client
 	stalls   stalls
 
-	memory *web.Limiter
+	memory, made *web.Limiter
 	// readers has a place for each look-up and top-bid subscriber.
 	readers chan struct{}
 }
@@ -90,6 +90,7 @@ func New(config Config) (*Gateway, error) {
 	g := &Gateway{
 		config: config, mux: web.NewMux(config.Logger), lookUps: newLookUpClient(config.Dial), readers: make(chan struct{}, maxReaders),
 		memory: &web.Limiter{What: "bytes of bids in the gateway", Total: config.BodyMemory},
+		made:   &web.Limiter{What: "bytes of blocks that the gateway has hydrated", Total: config.BodyMemory},
 	}
 	g.metrics = newMetrics(g.examine)
 	for _, login := range config.Logins {

@@ -24,14 +24,21 @@ const (
 // bids may name its items, or it came over TCP, and later bids lie behind it.
 type heldBid struct {
 	offer
-	memory *web.Claim
+	// made is for a block that is put together when a relay asks. Bids that only wait cannot take that room.
+	memory, made *web.Claim
 	// newBlobs are known only for a dehydrated bid.
 	newBlobs []payload.Piece
 }
 
-// hold starts a bid, whose memory the caller must release.
+// hold starts a bid, which the caller must release.
 func (g *Gateway) hold(a *account, trustless, pessimistic bool, flaw error) *heldBid {
-	return &heldBid{offer: offer{account: a, trustless: trustless, pessimistic: pessimistic, flaw: flaw}, memory: g.memory.Claim(a.builder.String(), nil)}
+	key := a.builder.String()
+	return &heldBid{offer: offer{account: a, trustless: trustless, pessimistic: pessimistic, flaw: flaw}, memory: g.memory.Claim(key, nil), made: g.made.Claim(key, nil)}
+}
+
+func (b *heldBid) release() {
+	b.memory.Release()
+	b.made.Release()
 }
 
 func (b *heldBid) claim(bytes int) error { return b.memory.Renew(web.Builder, heldOverhead+bytes) }
@@ -42,7 +49,13 @@ func (b *heldBid) hydrateFrom(dehydrated *hydration.Bid) error {
 		return b.claim(0)
 	}
 	b.newBlobs = dehydrated.NewBlobs()
-	b.onDemand(func() (payload.Payload, error) { return b.account.cache.Pieces(dehydrated) })
+	b.onDemand(func() (payload.Payload, error) {
+		pieces, err := b.account.cache.Pieces(dehydrated)
+		if err != nil {
+			return nil, err
+		}
+		return pieces, b.made.Grow(pieces.Size())
+	})
 	return b.claim(dehydrated.Memory())
 }
 
@@ -60,14 +73,14 @@ func (b *heldBid) onDemand(produce func() (payload.Payload, error)) {
 		if err := guard.Run(func() (err error) { pieces, err = produce(); return err }); err != nil {
 			return nil, err
 		}
-		return pieces, b.memory.Grow(pieces.Size())
+		return pieces, nil
 	})
 }
 
 // submitDehydrated reads the rest of a body that Open has begun, and takes the bid to its answer.
 func (b *bid) submitDehydrated(ctx context.Context, w wish, flaw error) error {
 	held := b.gateway.hold(b.account, b.Trustless, b.Pessimistic, flaw)
-	defer held.memory.Release()
+	defer held.release()
 	dehydrated, err := b.readDehydrated(ctx)
 	if err != nil {
 		return err

@@ -124,14 +124,14 @@ func (s *tcpSession) next(ctx, connected context.Context) (tcpbids.Header, error
 	}
 	body := make([]byte, size)
 	if _, err = io.ReadFull(s.from, body); err != nil {
-		b.memory.Release()
+		b.release()
 	} else if refusal = guard.Run(func() error { return s.decode(ctx, b, header, body) }); refusal != nil {
-		b.memory.Release()
+		b.release()
 		s.answer(header, answerFor(flaw, refusal), start)
 	} else {
 		s.account.arrivals.note(b.trace.Key(), w)
 		s.bids.Go(func() {
-			defer b.memory.Release()
+			defer b.release()
 			s.answer(header, answerFor(b.flaw, guard.Run(func() error { return s.submit(connected, b, w) })), start)
 		})
 	}
