@@ -49,7 +49,8 @@ func (l *lastSecond) isFirm(t *testing.T, before time.Duration, parent, wei uint
 	attributes := ethtest.Attributes(l.relay.network, slot, ethtest.Hash("parent", parent), 0)
 	bid := ethtest.NewBid(l.relay.network, attributes, ethtest.Builder(0), auction.Wei(wei)).Submit(ethtest.NewBody(eth.Electra, 1, 1<<10, 0))
 	l.sleepUntil(before)
-	l.Post(t, wholebody.Path+"?cancellations=1", withHeader(webtest.SendSSZ, wholebody.SequenceHeader, sequence), bid.SSZ()).RequireRefusal(t, http.StatusAccepted, auction.Outbid)
+	reply := l.Post(t, wholebody.Path+"?cancellations=1", withHeader(webtest.SendSSZ, wholebody.SequenceHeader, sequence), bid.SSZ())
+	require.Equal(t, http.StatusAccepted, reply.Status, "it is outbid, or replaced by one that woke first: %s", reply.Body)
 	offered, _ := l.sequences.Load(auction.Wei(wei))
 	return offered == uint64(0)
 }

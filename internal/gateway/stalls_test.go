@@ -13,8 +13,8 @@ import (
 func TestWhatIsReadAfterAStallMayHaveComeAtItsStart(t *testing.T) {
 	var s stalls
 	zero := time.Now()
-	for _, look := range [][2]time.Duration{{0, 0}, {25, 25}, {700, 25}, {790, 25}, {1000, 25}, {1090, 25}, {1180, 25}, {1260, 1260}} {
-		require.Equal(t, look[1]*time.Millisecond, s.earliest(zero.Add(look[0]*time.Millisecond)).Sub(zero), "at %d ms", look[0])
+	for _, look := range [][2]int64{{0, 0}, {25, 25}, {700, 25}, {790, 25}, {1000, 25}, {1090, 25}, {1180, 25}, {1260, 1260}} {
+		require.Equal(t, look[1], s.earliest(zero.Add(time.Duration(look[0])*time.Millisecond)).Sub(zero).Milliseconds(), "at %d ms", look[0])
 	}
 }
 

@@ -326,7 +326,7 @@ func TestGoodEntriesThatOutnumberTheBadAreKeptInAnyOrder(t *testing.T) {
 	forged := registration(0, 1, 'a')
 	forged.Signature = eth.Signature{}
 	list := slices.Repeat([]eth.Registration{forged}, maxForged+verifySize*(r.verifiers.Width+1))
-	for i := range len(list) {
+	for i := range list {
 		list = append(list, registration(1+i, 1, 'a'))
 	}
 	last := &list[len(list)-1]
