@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -18,6 +19,11 @@ const actsPatience = 2 * time.Second
 // sign puts this member's name to a command, before that runs.
 func (r *Relay) sign(ctx context.Context, command, detail string) error {
 	return r.preferences.LeaveAnyway(ctx, preferences.Trace{Member: r.setup.Self.Name, At: r.networkTime(), Command: command, Detail: detail})
+}
+
+// signRefused lists a command that fails before it begins, even if it has used up its time. It returns the cause.
+func (r *Relay) signRefused(ctx context.Context, command, detail string, cause error) error {
+	return errors.Join(cause, r.sign(context.WithoutCancel(ctx), command, detail+"; refused"))
 }
 
 func (r *Relay) changeBuilder(ctx context.Context, c status.BuilderCommand) (status.BuilderRow, error) {

@@ -64,10 +64,10 @@ func (r *Relay) adminHandler() http.Handler {
 	}))
 	mux.Handle("POST /builders", r.onceStarted(status.ChangeHandler(secret, r.changeBuilder)))
 	mux.Handle("POST /terms/token", r.onceStarted(status.ChangeHandler(secret, func(ctx context.Context, c status.TokenCommand) (struct{}, error) {
-		return c.Run(ctx, r.preferences, r.setup.Self.Name, r.confirmedTime())
+		return c.Run(ctx, r.preferences, r.setup.Self.Name, r.confirmedTime(), r.signRefused)
 	})))
 	mux.Handle("POST /terms/addresses", r.onceStarted(status.ChangeHandler(secret, func(ctx context.Context, c status.AddressesCommand) (int, error) {
-		return c.Run(ctx, r.preferences, r.setup.Self.Name, r.confirmedTime())
+		return c.Run(ctx, r.preferences, r.setup.Self.Name, r.confirmedTime(), r.signRefused)
 	})))
 	mux.Handle("GET /", live.Files())
 	mux.Handle("GET /live", r.onceStarted(func(w http.ResponseWriter, request *http.Request) { r.page.ServeHTTP(w, request) }))

@@ -65,6 +65,7 @@ func (r *Relay) checkMove(ctx context.Context, policy string) (struct{}, error) 
 		if problem := r.keyFolder.problem.Load(); problem != nil {
 			err = fmt.Errorf("%w\n%s", err, *problem)
 		}
+		err = r.signRefused(ctx, "roster approve", "a move to another builder", err)
 	}
 	return struct{}{}, err
 }
