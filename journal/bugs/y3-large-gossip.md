@@ -49,3 +49,5 @@ With four builders a lowered bid was gone in 237 ms at the median, against 220, 
 **What remains.** With all five relays on one core and 1,000 bids a second, 19 headers were refused, where 454 had been. Firm bids had 0 and 6. Replies with whole headers are the likely difference.
 
 Gossip now has [only the lanes that have changed](../many-builders.md). In one run on one core no header was refused, but 13 of 730 took over 200 ms.
+
+The [rules against overload](../never-collapse.md) changed little here. On one core, 3 of 554 headers were refused with them and 6 without, in one run each.

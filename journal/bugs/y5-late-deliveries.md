@@ -42,3 +42,5 @@ Only the kernel can. Five relays shared two cores with 200 busy loops, once each
 So the systemd unit now has `CPUWeight=1000`, which is ten times another service's. The unit itself was not run. It does nothing against other virtual machines.
 
 **Cost.** A relay that is flooded can take nine tenths of the cores from a beacon node on its machine.
+
+A block that was never delivered, as relays lost touch for seconds, had the signs of [overload 1](overload-1-lost-envelope.md), which is fixed. Its seed was not run again.
