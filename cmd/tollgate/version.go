@@ -9,7 +9,7 @@ import (
 )
 
 // upcoming is the release that this source becomes.
-const upcoming = "v0.6.1"
+const upcoming = "v0.7.1"
 
 // release is set by release builds, with -ldflags "-X main.release=v1.2.3".
 var release string

@@ -52,9 +52,7 @@ func (w *world) checkRise(t membership.Epoch) {
 }
 
 func (p *process) checkRisen(e membership.Risen) {
-	if e.To > level.Newest { // every start announces the level of the founding
-		p.world.count("level: announced")
-	}
+	p.world.count("level: announced")
 	if onDisk := membership.LevelOn(p.disk.rosters); onDisk < e.To {
 		p.world.violate(OneLevel, "%v may write the formats of level %d, and its disk says %d", p, e.To, onDisk)
 	}

@@ -17,7 +17,7 @@ import (
 
 var upgradeSeeds = flag.Uint64("upgrade-seeds", 8, "how many seeds TestUpgradesAmidFaults plays")
 
-const thisLevel, nextLevel = level.Newest, level.Newest + 1
+const thisLevel, nextLevel = level.Oldest, level.Oldest + 1
 
 // runRelease restarts a relay on the release that offers a level.
 func (w *world) runRelease(r *relay, newest level.Level, span time.Duration) {
