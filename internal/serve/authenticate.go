@@ -43,11 +43,22 @@ type Auctions interface {
 func Authenticate(ctx context.Context, auctions Auctions, block *eth.SignedBlock, throttle web.Throttle) (proposer auction.PublicKey, keys []auction.Key, err error) {
 	start, nextDoubt, checked := time.Now(), auctionPatience, false
 	misfits := func(a *eth.Attributes) bool { return block.Fits(a) != nil }
+	var signer *auction.PublicKey
+	verify := func(key auction.PublicKey) error {
+		if signer != nil && *signer == key {
+			return nil // it need not queue again
+		}
+		err := throttle(ctx, func() error { return block.Verify(auctions.Network(), key) })
+		if err == nil {
+			signer = &key
+		}
+		return err
+	}
 	for poll := firstPoll; ; poll = min(2*poll, lastPoll) {
 		announced := auctions.Announced(block.Key())
 		unheard, fitting := len(announced) == 0, slices.DeleteFunc(announced, misfits)
 		for _, a := range fitting {
-			if err = throttle(ctx, func() error { return block.Verify(auctions.Network(), a.Proposer) }); err == nil {
+			if err = verify(a.Proposer); err == nil {
 				return a.Proposer, keysOf(fitting, a.Proposer), nil
 			}
 		}
@@ -56,7 +67,7 @@ func Authenticate(ctx context.Context, auctions Auctions, block *eth.SignedBlock
 		}
 		if onDuty, known := auctions.ProposerOf(block.Slot, block.ProposerIndex); known && !checked {
 			checked = true
-			if throttle(ctx, func() error { return block.Verify(auctions.Network(), onDuty) }) == nil {
+			if verify(onDuty) == nil {
 				if auctions.Signed(block, onDuty); unheard && auctions.MayHaveMissed(block.Slot) {
 					return onDuty, nil, nil
 				}

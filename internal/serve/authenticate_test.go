@@ -108,6 +108,15 @@ func TestAuthenticate(t *testing.T) {
 		})
 	}
 
+	t.Run("once, though its auction comes late", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			checks, relay := 0, announced{network: network, attributes: []*eth.Attributes{right}, at: time.Now().Add(time.Millisecond), signed: new([]auction.Hash)}
+			_, _, err := serve.Authenticate(t.Context(), relay, block, func(_ context.Context, check func() error) error { checks++; return check() })
+			require.NoError(t, err)
+			require.Equal(t, 1, checks)
+		})
+	})
+
 	t.Run("by the duties alone", func(t *testing.T) {
 		forged := header.SignBlock(network, right)
 		forged.Sign(network, ethtest.Builder(0))
