@@ -102,7 +102,7 @@ func (l *Ledger) closeGaps(ctx context.Context, left span, gapsIn func(span) (sp
 		if len(records) == 0 {
 			left.End = gaps[len(gaps)-1].First // the rest of a long gap would be listed in vain, at each turn
 			continue
-		} else if err := l.write(ctx, append(records, heard.marks().sheet().encode())); err != nil {
+		} else if err := l.write(ctx, append(records, marks{Horizon: heard.marks().Horizon}.sheet().encode())); err != nil {
 			return err
 		}
 		// Empty years go by in a few steps, and busy slots about as many at a time as one answer holds.

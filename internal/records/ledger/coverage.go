@@ -140,18 +140,24 @@ func (c *coverage) proof(slot auction.Slot) error {
 	awaited := func(id roster.RelayID) bool {
 		return members.Votes(id) && !c.answered(id) && !slices.Contains(c.gone, id)
 	}
+	// A voter that has yet to hear of a deletion cannot tell whether its refill came after that.
+	deleted := slot < c.marks().Deleted
+	mayMend := func(id roster.RelayID) bool {
+		h, heard := c.heard[id]
+		return c.mayMend(id, slot) || heard && deleted && slot >= h.Marks.Deleted && !h.Unsure.has(slot)
+	}
 	verdict := error(errExpired)
 	for _, among := range c.rostersOfTenures(slot, members) {
 		first, retired := c.claims(slot, among, false), c.claims(slot, among, true)
 		last := func(id roster.RelayID) bool {
 			h, heard := c.heard[id]
-			return retired(id) || heard && among.SameQuorums(members) && members.Votes(id) && !h.Unsure.has(slot) && !c.mayMend(id, slot)
+			return retired(id) || heard && among.SameQuorums(members) && members.Votes(id) && !h.Unsure.has(slot) && !mayMend(id)
 		}
 		// A silent voter may have the folder of one that has had another id.
 		heirSilent := slices.ContainsFunc(members.AllVoters(), func(id roster.RelayID) bool { return awaited(id) && !among.Votes(id) })
 		mayYet := func(vouches func(roster.RelayID) bool) bool {
 			return among.KeepsACopy(func(id roster.RelayID) bool {
-				return vouches(id) || awaited(id) || among.SameQuorums(members) && members.Votes(id) && c.mayMend(id, slot) || !members.Votes(id) && heirSilent
+				return vouches(id) || awaited(id) || among.SameQuorums(members) && members.Votes(id) && mayMend(id) || !members.Votes(id) && heirSilent
 			})
 		}
 		// Repair moves bids, so original and final holders must never count toward one quorum.
@@ -175,7 +181,7 @@ func (c *coverage) mayMend(id roster.RelayID, slot auction.Slot) bool {
 func (c *coverage) parts(slots span) (parts []span) {
 	cuts := []auction.Slot{slots.End, c.view.From, c.marks().Horizon}
 	for _, h := range c.heard {
-		cuts = append(cuts, h.PartialBelow)
+		cuts = append(cuts, h.PartialBelow, h.Marks.Deleted)
 		for _, s := range slices.Concat(h.Closed, h.Whole, h.Lost, h.Unread, h.Unsure) {
 			cuts = append(cuts, s.First, s.End)
 		}

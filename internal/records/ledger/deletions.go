@@ -106,12 +106,12 @@ func (l *Ledger) noteDeleted(before auction.Slot) error {
 	return err
 }
 
-// announceDeletions tells a quorum of an earlier run's, ahead of the first closing. That passes on only the bare mark.
-func (l *Ledger) announceDeletions(ctx context.Context) error {
-	if own := l.ownDeletions(0); own.anyone > 0 && l.votes() {
-		return l.write(ctx, [][]byte{own.encode()})
+// tellDeletions has the other voters keep what a full disk cannot. Only the voter itself tells, so that no mark travels without its name.
+func (l *Ledger) tellDeletions(ctx context.Context) error {
+	if l.noteDeleted(0) == nil || !l.votes() {
+		return nil
 	}
-	return nil
+	return l.write(ctx, [][]byte{l.ownDeletions(0).encode()})
 }
 
 // marks adds what a full disk may have kept out of the book.

@@ -69,7 +69,7 @@ func TestVotersThatRepairBroughtNothingVouchForNoDeletedSlot(t *testing.T) {
 
 func TestASlotThatWasClosedWithoutProofIsProvedForGood(t *testing.T) {
 	n := oneHasDeleted(t)
-	rows, err := n.relays[1].Find(t.Context(), All(Received))
+	rows, _, err := n.relays[1].received(All(Received))
 	require.NoError(t, err)
 	n.tell(append(closingSheets(span{0, 951}, rows, false), marks{Deleted: 951}.sheet().encode())...) // as v0.7.0 did
 	n.requireRefused(auction.Expired, inSlot(950))
@@ -217,4 +217,13 @@ func TestANetworkThatLosesEveryDiskJustAfterItsFoundingListsNoLostSlot(t *testin
 		breach = fmt.Errorf("it lists %d of 3 bids", len(rows))
 	}
 	knownbug.Expect(t, "K15", breach)
+}
+
+// Voter 0 goes on deleting, and is always a little ahead of what the others' books say of it.
+func TestAClosingPassesOnNoDeletionWithoutItsVoter(t *testing.T) {
+	n := oneHasDeleted(t)
+	n.shareMarks()
+	require.NoError(t, n.relays[0].config.Store.DeleteBefore(960))
+	require.NoError(t, n.relays[1].closeAll(t.Context(), span{960, closedSlot}))
+	n.requireWhole()
 }

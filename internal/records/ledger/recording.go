@@ -79,10 +79,6 @@ func (l *Ledger) keepRecords(ctx context.Context) {
 	loops.Go(func() { l.keepClosing(ctx, l.older, olderTurn) })
 	loops.Go(func() { l.keepProving(ctx) })
 	loops.Go(func() {
-		for l.announceDeletions(ctx) != nil && wait.For(ctx, closePoll/2) {
-		}
-	})
-	loops.Go(func() {
 		for range wait.Every(ctx, closePoll) {
 			l.config.AwaitLull(ctx)
 			_ = l.sendNotes(ctx) // they stay for the next time

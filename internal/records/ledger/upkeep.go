@@ -20,7 +20,7 @@ const (
 // tend adds to the book the bids that it lacks, deletes what has expired, and reports whether there may be more to do.
 func (l *Ledger) tend(ctx context.Context) (more bool, err error) {
 	l.hasAllBids()
-	err = errors.Join(l.noteDeleted(0), l.book.dropExpired(), l.checkEarlier(l.earlier.Load()))
+	err = errors.Join(l.tellDeletions(ctx), l.book.dropExpired(), l.checkEarlier(l.earlier.Load()))
 	closed, _, unread := l.book.contents()
 	if unread != nil {
 		return false, errors.Join(err, unread)
