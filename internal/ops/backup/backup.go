@@ -18,6 +18,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/base/kv"
 	"github.com/tollgate-relay/tollgate/internal/base/pace"
+	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
 
 // These are in the data folder.
@@ -110,6 +111,7 @@ func (j *Job) Run(ctx context.Context) (err error) {
 
 	for _, step := range []func() error{
 		func() error { return j.copy(ctx, source{root: j.DataDir, live: true}, ".") },
+		func() error { return datadir.ReplaceSecret(j.partial) },
 		func() error { return j.copy(ctx, source{root: j.DataDir, live: true}, bidsDir) },
 		// A sale may be deleted once it has a row, so these come before the tables.
 		func() error { return j.copyPlainDirs(ctx) },

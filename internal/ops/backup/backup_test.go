@@ -17,6 +17,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload/store"
 	"github.com/tollgate-relay/tollgate/internal/payload/store/storetest"
+	"github.com/tollgate-relay/tollgate/internal/records/datadir"
 )
 
 func newJob(t *testing.T) (Job, *store.Store) {
@@ -28,6 +29,18 @@ func newJob(t *testing.T) (Job, *store.Store) {
 		DataDir: data, To: filepath.Join(t.TempDir(), "backup"), Pace: pace.New(1e9, nil),
 		Snapshot: func() error { return Snapshot(data, disk.Snapshot, func(_, _ string) error { return nil }) },
 	}, disk
+}
+
+func TestABackupCannotCommandItsRelay(t *testing.T) {
+	job, disk := newJob(t)
+	dir, _, err := datadir.Open(job.DataDir, disk.Marker(), t.TempDir(), nil)
+	require.NoError(t, err)
+	defer dir.Close()
+	require.NoError(t, job.Run(t.Context()))
+	run, err := datadir.ReadRun(job.To)
+	require.NoError(t, err, "its checksum holds")
+	require.NotEmpty(t, run)
+	require.NotEqual(t, dir.Run(), run)
 }
 
 func TestABackupUnderLoadHasEveryBidThatWasStoredBeforeIt(t *testing.T) {

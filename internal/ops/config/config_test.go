@@ -178,6 +178,16 @@ func TestARelayThatHasRunStartsUnderTheNameThatItsRosterNowGivesIt(t *testing.T)
 	assert.Equal(t, "ada", setup.Relay.Name)
 }
 
+func TestAnErrorQuotesNoSecretOfAKeyFile(t *testing.T) {
+	secret, dir := strings.Repeat("5ec2e7", 10)+"abcd", t.TempDir()
+	for _, text := range []string{"0x%s = 'secret'", "[%s]", "%s = 1\n%[1]s = 2", "secret = 0x%s", "secret = '%sz'"} {
+		path := write(t, dir, "builder.toml", fmt.Sprintf(text, secret))
+		_, err := config.LoadBuilderKeys(dir)
+		require.ErrorContains(t, err, path)
+		require.NotContains(t, err.Error(), secret[:16], text)
+	}
+}
+
 func TestKeysStaySecret(t *testing.T) {
 	path, keys := filepath.Join(t.TempDir(), "keys.toml"), config.NewKeys(eth.GenerateKey())
 	require.NoError(t, keys.Create(path))

@@ -1,8 +1,12 @@
 package config
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"regexp"
+	"strings"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
@@ -50,8 +54,19 @@ func readSecret(path string, into any, maker string) (*tomlfile.File, error) {
 	if err := checkPrivate(path, info); err != nil {
 		return nil, err
 	}
-	return tomlfile.Read(path, into)
+	f, err := tomlfile.Read(path, into)
+	if _, unread := errors.AsType[*fs.PathError](err); err == nil || unread {
+		return f, err
+	}
+	// The error may quote the file, and goes to logs and to other relays.
+	parts := strings.Split(err.Error(), path)
+	for i := range parts {
+		parts[i] = mayBeSecret.ReplaceAllString(parts[i], "...")
+	}
+	return nil, errors.New(strings.Join(parts, path))
 }
+
+var mayBeSecret = regexp.MustCompile(`[A-Za-z0-9+/]{16,}`)
 
 func checkPrivate(path string, info os.FileInfo) error {
 	if info.Mode().Perm()&0o007 != 0 {

@@ -59,7 +59,7 @@ func (e *exam) findRunningRelay(ctx context.Context) {
 		e.pass("relay", "it is running and ready")
 	}
 	for _, p := range s.Problems {
-		if p.Check == status.SettingsUnagreed || p.Check == status.URLNotListed {
+		if len(p.Stops) > 0 || p.Check == status.SettingsUnagreed || p.Check == status.URLNotListed {
 			e.fail("relay", "it is running, but "+p.Detail, p.Fix)
 		} else {
 			e.warn("relay", "it is running, but "+p.Detail, p.Fix)

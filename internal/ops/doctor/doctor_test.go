@@ -81,3 +81,14 @@ func TestASimulatorMustKnowTheMethodAndObjectToNonsense(t *testing.T) {
 	}
 	require.Contains(t, findings(config.Relay{}, func(e *exam) { e.checkSimulator(t.Context(), nil) }), "nobody may bid")
 }
+
+func TestARelayThatCannotDoAJobIsNotFit(t *testing.T) {
+	for want, stops := range map[string][]status.Job{"FAIL": status.Jobs[:1], "WARN": nil} {
+		admin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			status.WriteJSON(w, status.Status{Name: "ada", Problems: status.Health{{Check: "any", Detail: "something is wrong", Stops: stops}}})
+		}))
+		said := findings(config.Relay{AdminListen: admin.Listener.Addr().String()}, func(e *exam) { e.findRunningRelay(t.Context()) })
+		admin.Close()
+		require.Regexp(t, want+" +relay +it is running, but something is wrong", said)
+	}
+}
