@@ -28,3 +28,5 @@ It would gain one slot at most, and only if relay and node were both up before t
 **Failed attempts.** Letting a witness vote again from the slot on its disk served a stale header in 12 of 400 seeds, where none failed without it.
 
 **Cost.** None.
+
+**Since.** A header that was served before a reboot now gets its block, if the voters went down at least 1.5 s before the slot. [The decision](../synced-votes.md) has the rule, and the proof for the rest.

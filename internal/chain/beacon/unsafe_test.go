@@ -1,6 +1,7 @@
 package beacon
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/lab/chain"
@@ -102,4 +104,15 @@ func TestUnsafePublishingDoesNothingOnMainnet(t *testing.T) {
 		client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("an invalid block"), time.Minute)
 		require.EqualValues(t, sent, blocks.Load())
 	}
+}
+
+func TestOneMembersTrustInAClientLeaksNoPayload(t *testing.T) {
+	client, blocks := takesAnything("Stranger/v1")
+	client.TrustClients([]string{"Stranger"})
+	client.Publish(t.Context(), eth.Fulu, publishedRoot, []byte("an invalid block"), time.Minute)
+	var breach error
+	if blocks.Load() > 0 {
+		breach = errors.New("a node that validates nothing was given a payload, on one member's word")
+	}
+	knownbug.Expect(t, "U5", breach)
 }
