@@ -78,7 +78,7 @@ func (r *Relay) perform(effect host.Effect) {
 	case delivery.Keep:
 		go r.keepSale(e)
 	case delivery.Offered:
-		r.ledger.Offered(e.Bid, r.network.GenesisTime.Add(e.At))
+		r.ledger.Offered(e.Bid, r.network.GenesisTime.Add(e.At), e.Gossiped)
 	case delivery.Pin:
 		r.payloads.Soon(func(c *courier.Courier) { c.Pin(e.Bid.Ref()) })
 		go r.contentsOf(e.Block, e.Bid)

@@ -19,41 +19,63 @@ import (
 type servedHeaders struct {
 	*serve.Signer
 	snapshot   atomic.Pointer[headers.Snapshot]
-	lastServed atomic.Pointer[auction.Bid]
+	lastServed atomic.Pointer[serving]
 	lastRoot   atomic.Pointer[openingsRoot]
 }
 
-// firmHeader is for the gossip network, from which no bid can be withdrawn.
-func (r *Relay) firmHeader(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, _ time.Time) (*eth.SignedBuilderBid, error) {
-	return r.header(ctx, headers.Query{Key: key, Firm: true, Proposer: proposer, ParentRoot: parentRoot})
+// repeatGap is how far the record's last time for a header may be out. A flood of requests so costs the node few events.
+const repeatGap = 10 * time.Millisecond
+
+type serving struct {
+	bid *auction.Bid
+	at  time.Duration
+}
+
+// isNews reports whether the record must hear that a header is being given out.
+func (h *servedHeaders) isNews(bid *auction.Bid, now time.Duration) bool {
+	if last := h.lastServed.Load(); last != nil && last.bid == bid && now < last.at+repeatGap {
+		return false
+	}
+	h.lastServed.Store(&serving{bid, now})
+	return true
+}
+
+// firmHeader is for the gossip network, from which no bid can be withdrawn. It is no offer until gossiped is called.
+func (r *Relay) firmHeader(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey) (_ *eth.SignedBuilderBid, gossiped func(), _ error) {
+	bid, header, err := r.signedWinner(ctx, headers.Query{Key: key, Firm: true, Proposer: proposer, ParentRoot: parentRoot})
+	return header, func() { r.driver.step(node.Served{Bid: bid, Gossiped: true}) }, err
 }
 
 func (r *Relay) header(ctx context.Context, q headers.Query) (*eth.SignedBuilderBid, error) {
+	bid, header, err := r.signedWinner(ctx, q)
+	if header != nil && r.headers.isNews(bid, sinceBoot()) {
+		r.driver.serving(bid)
+	}
+	return header, err
+}
+
+func (r *Relay) signedWinner(ctx context.Context, q headers.Query) (*auction.Bid, *eth.SignedBuilderBid, error) {
 	if err := r.onChain.WhyNotServe(q.Key.Slot); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	q.ToSign, q.RootOf = true, r.headers.parentRootOf
 	bid, err := r.query(ctx, q)
 	if err != nil || bid == nil {
-		return nil, err
+		return nil, nil, err
 	}
 	header, err := r.headers.Sign(bid)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	winner := headers.Winner{Proposer: header.Trace.Proposer, ParentRoot: header.ParentRoot}
 	if err := cmp.Or(asError(r.grounds(*bid).WhyNotSell(bid)), asError(q.Vet(winner)), r.treasury.WhyNotSign(bid.Key, header), r.checkWishes(bid.Key, header)); err != nil {
 		if bid.Pledged && q.Moment == nil && !q.Passed { // with no date to agree on, the next best need not wait for a cut
 			q.Passed = true
-			return r.header(ctx, q)
+			return r.signedWinner(ctx, q)
 		}
-		return nil, err
+		return nil, nil, err
 	}
-	if h := &r.headers; h.lastServed.Load() != bid { // for the record, should its block be bid again
-		r.driver.serving(bid)
-		h.lastServed.Store(bid)
-	}
-	return header, nil
+	return bid, header, nil
 }
 
 type openingsRoot struct {

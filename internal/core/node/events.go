@@ -71,7 +71,7 @@ func (n *Node) Step(now Time, event Event) []host.Effect {
 		n.headers.Ask(e.Request, e.Query)
 
 	case Served:
-		n.delivery.Served(e.Bid)
+		n.delivery.Served(e.Bid, e.Gossiped)
 	case Deliver:
 		n.delivery.Deliver(e.Request, e.Block, e.Reveal, e.Transit)
 	case Leaving:
@@ -194,8 +194,11 @@ func (e Header) Asks() (host.RequestID, auction.Slot) { return e.Request, e.Key.
 
 // Delivery.
 
-// Served says that a bid's header has been given out.
-type Served struct{ Bid *auction.Bid }
+// Served says that a bid's header has been given out, to a client that asked or else to the chain's gossip network.
+type Served struct {
+	Bid      *auction.Bid
+	Gossiped bool
+}
 
 // Deliver publishes a signed block. If the answer is to reveal the payload, it
 // waits until the block has had a head start, allowing Transit for the answer's journey.

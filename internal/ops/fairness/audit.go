@@ -24,6 +24,8 @@ const (
 	// slotsAtOnce are looked into together.
 	slotsAtOnce = 8
 	maxDays     = 400
+	// longestGap is the most empty slots that a node is believed about, and longestLag the most up to the present.
+	longestGap, longestLag = 64, 4
 )
 
 // Chain is the pool's own beacon node.
@@ -65,6 +67,9 @@ func (a *Audit) Print(ctx context.Context, format string, out, aside io.Writer) 
 		return err
 	} else if len(indexes) == 0 {
 		return errors.New("the beacon node knows none of these validators: check that it is on their chain")
+	}
+	if err := checkHistory(ctx, a.Chain, first, end); err != nil {
+		return err
 	}
 	rows, err := (&search{a.Chain, relay, indexes}).rows(ctx, first, end)
 	if err != nil {
@@ -111,6 +116,30 @@ func (a *Audit) slots() (first, end auction.Slot, err error) {
 		return 0, 0, fmt.Errorf("audit at most %d days at a time", maxDays)
 	}
 	return first, end, nil
+}
+
+// checkHistory fails unless the node has a block at or beyond each end of the range, or the range ends near the present.
+// A node denies a block that it lacks as it does an empty slot, and has its blocks without a gap.
+func checkHistory(ctx context.Context, chain Chain, first, end auction.Slot) error {
+	hasOneIn := func(from, to auction.Slot) (found bool, err error) {
+		for slot := from; slot <= to && !found && err == nil; slot++ {
+			_, found, err = chain.ProposerIn(ctx, slot)
+		}
+		return found, err
+	}
+	// Most nodes keep the genesis block, whatever else they lack.
+	before := max(first, longestGap+1) - longestGap
+	if found, err := hasOneIn(before, max(first, 2)); err != nil {
+		return err
+	} else if !found {
+		return fmt.Errorf("the beacon node has no block from slot %d to %d, so it may lack the validators' own: use one with more history, or a later --from", before, first)
+	}
+	now := chain.Network().SlotAt(time.Now())
+	from := min(end-1, now-min(now, longestLag))
+	if found, err := hasOneIn(from, min(now, from+longestGap)); err != nil || found {
+		return err
+	}
+	return fmt.Errorf("the beacon node has no block from slot %d on, so it may be behind: use one that is in sync, or an earlier --to", from)
 }
 
 type search struct {

@@ -31,7 +31,8 @@ type Crier struct {
 	// OnSale returns the auctions that the relay could sell just now.
 	OnSale func() *headers.Snapshot
 	// Header gives the best firm bid as a proposer would get it, so a gossiped bid keeps every promise that a served one does.
-	Header  func(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey, asOf time.Time) (*eth.SignedBuilderBid, error)
+	// Only one that is published enters the record.
+	Header  func(ctx context.Context, key auction.Key, parentRoot *auction.Hash, proposer auction.PublicKey) (_ *eth.SignedBuilderBid, gossiped func(), _ error)
 	Publish func(context.Context, *eth.SignedBuilderBid) error
 	Log     *slog.Logger
 }
@@ -62,8 +63,8 @@ func (c *Crier) Run(ctx context.Context) {
 				continue
 			}
 			// Only a served bid shows that this relay has the slot's true roster, so the occasion is read again.
-			if bid := c.stakedWinner(ctx, &au); bid != nil && turns.Take(occasion(&au), eth.InGwei(bid.Trace.Value)) {
-				posts.Go(func() { c.publish(ctx, bid) })
+			if bid, gossiped := c.stakedWinner(ctx, &au); bid != nil && turns.Take(occasion(&au), eth.InGwei(bid.Trace.Value)) {
+				posts.Go(func() { c.publish(ctx, bid, gossiped) })
 			}
 		}
 		now := c.Now()
@@ -83,23 +84,24 @@ func (c *Crier) follows(slot auction.Slot) bool {
 }
 
 // stakedWinner returns nil if the best bid pays its proposer itself. That proposer has sent a cap, and so lists the network.
-func (c *Crier) stakedWinner(ctx context.Context, au *audit) *eth.SignedBuilderBid {
+func (c *Crier) stakedWinner(ctx context.Context, au *audit) (_ *eth.SignedBuilderBid, gossiped func()) {
 	ctx, cancel := context.WithTimeout(ctx, winnerPatience)
 	defer cancel()
 	before := c.OnSale()
-	bid, err := c.Header(ctx, au.key.Bare(), &au.root, au.proposer, time.Time{})
+	bid, gossiped, err := c.Header(ctx, au.key.Bare(), &au.root, au.proposer)
 	// A slow signature may outlast the winner's freshness, or its parent. It is kept for the next look.
 	if now := c.Monotonic(); err != nil || bid == nil || !bid.Staked || !before.Sells(au.key, now) || !c.OnSale().Sells(au.key, now) {
-		return nil
+		return nil, nil
 	}
-	return bid
+	return bid, gossiped
 }
 
-func (c *Crier) publish(ctx context.Context, bid *eth.SignedBuilderBid) {
+func (c *Crier) publish(ctx context.Context, bid *eth.SignedBuilderBid, gossiped func()) {
 	log := c.Log.With("slot", bid.Trace.Slot, "block", bid.Trace.BlockHash.String(), "gwei", eth.InGwei(bid.Trace.Value))
 	if err := c.Publish(ctx, bid); err != nil {
 		log.Info("no beacon node gossiped a bid", "reason", err)
 	} else {
+		gossiped()
 		log.Info("bid gossiped")
 	}
 }

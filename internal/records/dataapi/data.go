@@ -71,8 +71,11 @@ type receivedRow struct {
 	Timestamp   int64 `json:"timestamp,string"`
 	TimestampMs int64 `json:"timestamp_ms,string"`
 	// Optimistic is always false: no bid is listed before it is validated.
-	Optimistic bool  `json:"optimistic_submission"`
-	ReplacedMs int64 `json:"replaced_ms,string,omitempty"`
+	Optimistic bool   `json:"optimistic_submission"`
+	ReplacedMs int64  `json:"replaced_ms,string,omitempty"`
+	Sequence   uint64 `json:"sequence,string,omitempty"`
+	// Attributes tells apart the auctions on two beacon blocks that have one parent hash.
+	Attributes string `json:"attributes_digest,omitempty"`
 }
 
 func asDelivered(row ledger.Row) deliveredRow {
@@ -89,7 +92,13 @@ func asDelivered(row ledger.Row) deliveredRow {
 }
 
 func asReceived(row ledger.Row) receivedRow {
-	return receivedRow{deliveredRow: asDelivered(row), Timestamp: row.ReceivedMs / 1000, TimestampMs: row.ReceivedMs, ReplacedMs: row.Fate.ReplacedAt.Milliseconds()}
+	shown := receivedRow{
+		deliveredRow: asDelivered(row), Timestamp: row.ReceivedMs / 1000, TimestampMs: row.ReceivedMs, ReplacedMs: row.Fate.ReplacedAt.Milliseconds(), Sequence: row.Fate.Sequence,
+	}
+	if row.Key.Attributes != (auction.Hash{}) {
+		shown.Attributes = row.Key.Attributes.String()
+	}
+	return shown
 }
 
 // listing returns the handler for one of the ledger's lists.

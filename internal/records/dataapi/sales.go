@@ -35,11 +35,12 @@ type saleRow struct {
 }
 
 type offerRow struct {
-	Relay       string `json:"relay"`
-	BlockHash   string `json:"block_hash"`
-	Value       string `json:"value"`
-	TimestampMs int64  `json:"timestamp_ms,string"`
-	LastMs      int64  `json:"last_timestamp_ms,string"`
+	Relay       string     `json:"relay"`
+	BlockHash   string     `json:"block_hash"`
+	Value       string     `json:"value"`
+	TimestampMs int64      `json:"timestamp_ms,string"`
+	LastMs      int64      `json:"last_timestamp_ms,string"`
+	Via         ledger.Via `json:"via,omitempty"`
 }
 
 // RouteSales adds the endpoint that says what was offered and sold in a slot, and by which relays.
@@ -68,7 +69,7 @@ func asSales(d ledger.Dealings, inRoster func(roster.RelayID) string) slotSales 
 	nameOf := func(id roster.RelayID) string { return cmp.Or(d.Names[id], inRoster(id)) }
 	shown := slotSales{Delivered: []saleRow{}, Offered: []offerRow{}}
 	for _, p := range d.Offered {
-		shown.Offered = append(shown.Offered, offerRow{nameOf(p.By), p.BlockHash.String(), p.Value.String(), p.AtMs, max(p.AtMs, p.LastMs)})
+		shown.Offered = append(shown.Offered, offerRow{nameOf(p.By), p.BlockHash.String(), p.Value.String(), p.AtMs, max(p.AtMs, p.LastMs), p.Via})
 	}
 	names := func(relays []roster.RelayID) []string {
 		names := []string{}

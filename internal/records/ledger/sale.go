@@ -37,7 +37,18 @@ type Part struct {
 	By     roster.RelayID `cbor:"-"`
 	// Name is that relay's, since the record outlasts the roster.
 	Name string `cbor:"5,keyasint,omitzero"`
+	// Via is set for an offer, unless v0.7.0 noted it.
+	Via Via `cbor:"6,keyasint,omitzero"`
 }
+
+// Via says how a header left its relay. The values are stored.
+type Via string
+
+// The ways.
+const (
+	ByRequest Via = "request"
+	ByGossip  Via = "gossip"
+)
 
 // Payment says how a sold block paid its proposer. Its fields are a stored format.
 type Payment struct {
@@ -74,12 +85,16 @@ type slotParts struct {
 
 // Took says that a bid entered here, and may be served. It never blocks.
 func (l *Ledger) Took(bid *auction.Bid, at time.Time) {
-	l.parts.edit(bid.Key.Slot, func(p *slotParts) { p.entered = withPart(p.entered, bid, at) })
+	l.parts.edit(bid.Key.Slot, func(p *slotParts) { p.entered = withPart(p.entered, bid, at, "") })
 }
 
 // Offered says that this relay gave out a bid's header. It never blocks.
-func (l *Ledger) Offered(bid *auction.Bid, at time.Time) {
-	l.parts.edit(bid.Key.Slot, func(p *slotParts) { p.offered = withPart(p.offered, bid, at) })
+func (l *Ledger) Offered(bid *auction.Bid, at time.Time, gossiped bool) {
+	via := ByRequest
+	if gossiped {
+		via = ByGossip
+	}
+	l.parts.edit(bid.Key.Slot, func(p *slotParts) { p.offered = withPart(p.offered, bid, at, via) })
 }
 
 // Published says that this relay's beacon nodes have broadcast a bid's payload. It never blocks.
@@ -87,14 +102,15 @@ func (l *Ledger) Published(bid *auction.Bid) {
 	l.noteParts(bid.Key.Slot, Published, []Part{{BlockHash: bid.Rank.BlockHash}})
 }
 
-func withPart(known []Part, bid *auction.Bid, at time.Time) []Part {
+// withPart keeps the parts in order of their last times.
+func withPart(known []Part, bid *auction.Bid, at time.Time, via Via) []Part {
 	for i, p := range slices.Backward(known) {
-		if p.BlockHash == bid.Rank.BlockHash && p.Value == bid.Rank.Value {
-			known[i].LastMs = at.UnixMilli()
-			return known
+		if p.BlockHash == bid.Rank.BlockHash && p.Value == bid.Rank.Value && p.Via == via {
+			p.LastMs = at.UnixMilli()
+			return append(slices.Delete(known, i, i+1), p)
 		}
 	}
-	return append(known, Part{BlockHash: bid.Rank.BlockHash, Value: bid.Rank.Value, AtMs: at.UnixMilli()})
+	return append(known, Part{BlockHash: bid.Rank.BlockHash, Value: bid.Rank.Value, AtMs: at.UnixMilli(), Via: via})
 }
 
 func (p *parts) edit(slot auction.Slot, change func(*slotParts)) {
@@ -134,7 +150,10 @@ func (l *Ledger) noteClosedParts() {
 		l.parts.edit(slot, func(p *slotParts) {
 			if !p.offersNoted {
 				p.offersNoted = true
-				l.noteParts(slot, Offered, p.offered[max(len(p.offered)-maxOffers, 0):])
+				for _, via := range []Via{ByRequest, ByGossip} {
+					offered := slices.DeleteFunc(slices.Clone(p.offered), func(p Part) bool { return p.Via != via })
+					l.noteParts(slot, Offered, offered[max(len(offered)-maxOffers, 0):])
+				}
 			}
 			if sold {
 				l.noteParts(slot, Offered, slices.DeleteFunc(p.offered, unsold))

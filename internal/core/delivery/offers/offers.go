@@ -54,8 +54,9 @@ func (d *Notes) HeardChain(onSale auction.Slot) { d.firstOnSale = cmp.Or(d.first
 
 // Offered is news that this relay has given out a bid's header, at a network time before its block was signed.
 type Offered struct {
-	Bid *auction.Bid
-	At  time.Duration
+	Bid      *auction.Bid
+	At       time.Duration
+	Gossiped bool
 }
 
 const (
@@ -89,12 +90,12 @@ func (d *Notes) accountOf(bid auction.Ref) *account {
 }
 
 // Served notes that a bid's header has been given out.
-func (d *Notes) Served(bid *auction.Bid) {
+func (d *Notes) Served(bid *auction.Bid, gossiped bool) {
 	if a := d.accountOf(bid.Ref()); !d.isSigned(bid.Ref()) {
 		if !slices.Contains(a.served, bid.ID) {
 			a.served = append(a.served, bid.ID)
 		}
-		d.Emit(Offered{Bid: bid, At: d.NetworkTime})
+		d.Emit(Offered{Bid: bid, At: d.NetworkTime, Gossiped: gossiped})
 	}
 }
 
