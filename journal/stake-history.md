@@ -2,7 +2,7 @@
 
 Four finds had one root: relays forget a roster within slots, and then judge old slots by the new builder and wallet (stake 2, 5, 6 and 10). Three more had another: only the newest audit knew of a theft (stake 4, 7 and 8).
 
-`stake.History` now keeps both for good. It has each tenure (first slot, builder, wallet and limit), each builder's index and key on the chain, and the latest stray with the latest accepted.
+`stake.History` now keeps both for good. It has each tenure (first slot, builder, wallet and limit), each builder's index and key on the chain, and the strays with those that are accepted.
 
 | Where to keep it | Verdict |
 |---|---|

@@ -34,7 +34,7 @@ type refillStakeCmd struct {
 	Keystore     string        `and:"unattended" placeholder:"FILE" help:"The wallet's keystore. With it, deposits are sent as they are needed, until the command is stopped."`
 	PasswordFile string        `and:"unattended" placeholder:"FILE" help:"The keystore's password."`
 	DailyLimit   *config.Ether `and:"unattended" name:"daily-limit-eth" placeholder:"ETH" help:"The most to deposit in any 24 hours."`
-	Log          string        `placeholder:"FILE" help:"A file in which to note the deposits for that limit, besides refills.json in the keystore's folder."`
+	Log          string        `placeholder:"FILE" help:"A file in which to note the deposits for that limit, besides one in the keystore's folder."`
 
 	// slotLength is zero until the beacon node has answered.
 	slotLength time.Duration

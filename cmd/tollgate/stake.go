@@ -27,7 +27,7 @@ func (c *resumeStakeCmd) Run(ctx context.Context) error {
 		fmt.Printf("Missed payloads up to slot %d are accepted.\n", stake.Missed)
 	}
 	if stake.Accepted > 0 {
-		fmt.Printf("Blocks that took stake and that no relay sold are accepted up to slot %d.\n", stake.Accepted)
+		fmt.Printf("Blocks that took stake and that no relay sold are accepted, as far as they have been reported. The latest is that of slot %d.\n", stake.Accepted)
 	}
 	fmt.Printf("A quorum has stored that the stake may be bid. It is %s.\n", status.DescribeStake(stake))
 	return nil

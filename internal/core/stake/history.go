@@ -14,9 +14,10 @@ type History struct {
 	// Tenures are in order of slot.
 	Tenures  []Tenure  `cbor:"1,keyasint,omitempty"`
 	Listings []Listing `cbor:"2,keyasint,omitempty"`
-	// Stray is the latest slot whose block took stake and was not the relays', and Accepted the latest that an operator has accepted.
-	Stray    auction.Slot `cbor:"3,keyasint,omitzero"`
-	Accepted auction.Slot `cbor:"4,keyasint,omitzero"`
+	// Strays are the slots whose blocks took stake and were not the relays', and Accepted those that an operator has accepted.
+	// They are not found in order, so accepting one says nothing of an earlier one.
+	Strays   []auction.Slot `cbor:"6,keyasint,omitempty"`
+	Accepted []auction.Slot `cbor:"7,keyasint,omitempty"`
 	// Uncounted is the end of the latest slots whose sales a resume left out of the takings.
 	Uncounted auction.Slot `cbor:"5,keyasint,omitzero"`
 }
@@ -53,14 +54,14 @@ func union[T comparable](a, b []T, compare func(T, T) int) []T {
 func (h History) Merge(other History) History {
 	return History{
 		union(h.Tenures, other.Tenures, Tenure.compare), union(h.Listings, other.Listings, Listing.compare),
-		max(h.Stray, other.Stray), max(h.Accepted, other.Accepted), max(h.Uncounted, other.Uncounted),
+		union(h.Strays, other.Strays, cmp.Compare), union(h.Accepted, other.Accepted, cmp.Compare), max(h.Uncounted, other.Uncounted),
 	}
 }
 
 // Has reports whether news adds nothing.
 func (h History) Has(news History) bool {
 	all := h.Merge(news)
-	return len(all.Tenures) == len(h.Tenures) && len(all.Listings) == len(h.Listings) && all.Stray == h.Stray && all.Accepted == h.Accepted && all.Uncounted == h.Uncounted
+	return len(all.Tenures) == len(h.Tenures) && len(all.Listings) == len(h.Listings) && len(all.Strays) == len(h.Strays) && len(all.Accepted) == len(h.Accepted) && all.Uncounted == h.Uncounted
 }
 
 // In returns a slot's tenure, unless the history begins later.
@@ -126,13 +127,18 @@ func (h History) Left(b Block) []auction.PublicKey {
 	return slices.DeleteFunc(h.Builders(b.Slot), func(key auction.PublicKey) bool { return h.WasAgreed(b) || !h.hasIndex(key, b.Builder) })
 }
 
-// Unaccepted returns the latest stray, until an operator accepts it.
-func (h History) Unaccepted() auction.Slot {
-	if h.Stray > h.Accepted {
-		return h.Stray
-	}
-	return 0
+// Unaccepted returns the strays that no operator has accepted, oldest first.
+func (h History) Unaccepted() []auction.Slot {
+	return slices.DeleteFunc(slices.Clone(h.Strays), func(slot auction.Slot) bool {
+		_, accepted := slices.BinarySearch(h.Accepted, slot)
+		return accepted
+	})
 }
 
 // News is what must be kept with the account's book, since no audit reads those blocks again.
-func (a Account) News() History { return History{Stray: a.Stray} }
+func (a Account) News() History {
+	if a.strays == nil && a.Stray > 0 { // it is a peer's, which keeps the rest
+		return History{Strays: []auction.Slot{a.Stray}}
+	}
+	return History{Strays: a.strays}
+}

@@ -27,12 +27,12 @@ func TestAHistoryGainsEachRosterAndRewritesNoSlot(t *testing.T) {
 }
 
 func TestHistoriesMergeInAnyOrder(t *testing.T) {
-	a := stake.History{Tenures: []stake.Tenure{tenure(9, 2)}, Stray: 7, Listings: []stake.Listing{{Index: 2}}}
-	b := stake.History{Tenures: []stake.Tenure{tenure(0, 1), tenure(9, 1)}, Accepted: 7, Listings: []stake.Listing{{Index: 1}, {Index: 2}}}
-	c := stake.History{Stray: 8, Uncounted: 3}
+	a := stake.History{Tenures: []stake.Tenure{tenure(9, 2)}, Strays: []auction.Slot{7}, Listings: []stake.Listing{{Index: 2}}}
+	b := stake.History{Tenures: []stake.Tenure{tenure(0, 1), tenure(9, 1)}, Accepted: []auction.Slot{7}, Listings: []stake.Listing{{Index: 1}, {Index: 2}}}
+	c := stake.History{Strays: []auction.Slot{6}, Uncounted: 3}
 	all := a.Merge(b).Merge(c)
 	require.Equal(t, all, c.Merge(b.Merge(a)).Merge(a))
 	require.True(t, all.Has(b))
 	require.False(t, a.Has(b))
-	require.Equal(t, []auction.Slot{7, 0, 8}, []auction.Slot{a.Unaccepted(), a.Merge(b).Unaccepted(), all.Unaccepted()})
+	require.Equal(t, [][]auction.Slot{{7}, {}, {6}}, [][]auction.Slot{a.Unaccepted(), a.Merge(b).Unaccepted(), all.Unaccepted()})
 }

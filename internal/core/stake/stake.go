@@ -75,7 +75,8 @@ type Account struct {
 	// Settled is the slot before which every debt has been paid, and Unread the latest that the audit skipped.
 	Settled, Unread auction.Slot
 	// Stray is the latest slot, of those that the book has yet to settle, whose block took stake and was not the relays'.
-	Stray auction.Slot
+	Stray  auction.Slot
+	strays []auction.Slot
 	// Pace is what the network has lately spent in a slot.
 	Pace Gwei
 }
@@ -106,7 +107,7 @@ func Audit(book Book, builder Builder, tip auction.Hash, epoch auction.Slot, loo
 		}
 		// A bid of the relays' own has no row either, if they missed its payload.
 		if b.Value > 0 && (b.Sale == Forged || b.Sale == Unsold && i > 0 && blocks[i-1].BuiltOn == b.Payload) {
-			a.Stray = max(a.Stray, b.Slot)
+			a.Stray, a.strays = max(a.Stray, b.Slot), append(a.strays, b.Slot)
 		}
 		switch {
 		// A former builder owes for its own blocks. But its miss stops the stake, or each move could lose one bid more.

@@ -156,7 +156,7 @@ func (s *stakeWorld) tend(k *bookKeeper) {
 func (s *stakeWorld) checkStrays(k *bookKeeper) {
 	for child := s.head; child.parent != nil && !s.skipped; child = child.parent {
 		if b := child.parent; b.stray && child.BuiltOn == b.Payload && b.Slot <= k.book.Audited {
-			if s.count("checked: a stray that the book has passed"); k.history.Unaccepted() < b.Slot {
+			if s.count("checked: a stray that the book has passed"); !slices.Contains(k.history.Unaccepted(), b.Slot) {
 				s.violate(Strays, "slot %d: a relay does not report the stray of slot %d", s.slot, b.Slot)
 			}
 			return

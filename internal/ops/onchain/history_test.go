@@ -200,3 +200,13 @@ func TestOneNodeCannotCallAPendingBuilderActive(t *testing.T) {
 	}
 	knownbug.Expect(t, "U16", breach)
 }
+
+func TestAcceptingAStrayAcceptsNoEarlierOneThatIsFoundLater(t *testing.T) {
+	chain := withOneBid(8, 3, 30, false)
+	chain[9] = withOneBid(9, oldIndex, 1, false)[9]
+	r := startAfterAMove(t, moved{branch: chain})[0]
+	r.awaitStray(t, 10, 9)
+	_, err := r.Resume(t.Context())
+	require.NoError(t, err)
+	r.awaitStray(t, 20, 8)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -207,7 +208,7 @@ func (t *Treasury) Resume(ctx context.Context) (Stake, error) {
 	}
 	known := *account
 	known.Book = known.Book.Merge(t.books.Book())
-	resumed, news := known.Resume(), stake.History{Accepted: t.books.History().Stray}
+	resumed, news := known.Resume(), stake.History{Accepted: t.books.History().Unaccepted()}
 	if resumed.Audited > known.Book.Audited && t.Sales.MayHaveSoldIn(known.Book.Audited+1, resumed.Audited+1) {
 		news.Uncounted = resumed.Audited
 	}
@@ -261,7 +262,7 @@ func (t *Treasury) statusIn(slot auction.Slot) (s Stake) {
 		s.Pace, s.Runway = account.Pace, &slots
 	}
 	s.Missed, s.Resumed = book.Missed, book.Missed > 0 && !book.Stopped()
-	s.Stray, s.Accepted = history.Unaccepted(), history.Accepted
+	s.Stray, s.Accepted = slices.Max(append(history.Unaccepted(), 0)), slices.Max(append([]auction.Slot{0}, history.Accepted...))
 	if stopped := account.WhyStopped(book); stopped != nil {
 		s.Stopped = stopped.Detail
 	}

@@ -70,10 +70,14 @@ func LogsOf(keystore, named string) ([]string, error) {
 		return nil, err
 	}
 	var paths []string
+	own := LogName
+	if named != "" { // the folder may have another wallet's keystore, whose refill runs too
+		own = filepath.Base(keystore) + "." + LogName
+	}
 	if dir := filepath.Dir(keystore); isWritable(dir) {
-		paths = append(paths, filepath.Join(dir, LogName))
+		paths = append(paths, filepath.Join(dir, own))
 	} else if dir, err := os.UserConfigDir(); err == nil && os.MkdirAll(filepath.Join(dir, "tollgate"), 0o700) == nil && isWritable(filepath.Join(dir, "tollgate")) {
-		paths = append(paths, filepath.Join(dir, "tollgate", LogName))
+		paths = append(paths, filepath.Join(dir, "tollgate", own))
 	}
 	if _, err := os.Stat(LogName); named != "" || err == nil {
 		paths = append(paths, cmp.Or(named, LogName))
@@ -202,21 +206,32 @@ func writeSynced(path string, text []byte) error {
 	return errors.Join(renameio.WriteFile(path, text, 0o600, renameio.WithTempDir(dir)), kv.SyncDir(vfs.Default, dir))
 }
 
-func (l *Log) haltFile(builder config.PublicKey) string {
-	return fmt.Sprintf("%s.halted-%x", l.paths[0], builder[:4])
+// haltFiles are beside each of the log's files, since any of those may be the one that lasts.
+func (l *Log) haltFiles(builder config.PublicKey) (paths []string) {
+	for _, path := range l.paths {
+		paths = append(paths, fmt.Sprintf("%s.halted-%x", path, builder[:4]))
+	}
+	return paths
 }
 
 // halt stops a builder's refills until the refill's own operator ends that. Any member can make the relays accept a stray, and so can a thief.
-func (l *Log) halt(builder config.PublicKey, why error) error {
-	if l.whyHalted(builder) != nil {
-		return nil
+func (l *Log) halt(builder config.PublicKey, why error) (err error) {
+	for _, path := range l.haltFiles(builder) {
+		if isAbsent(path) {
+			err = errors.Join(err, writeSynced(path, fmt.Appendf(nil, "%s: %v\n", time.Now().UTC().Format(time.RFC3339), why)))
+		}
 	}
-	return writeSynced(l.haltFile(builder), fmt.Appendf(nil, "%s: %v\n", time.Now().UTC().Format(time.RFC3339), why))
+	return err
 }
 
 func (l *Log) whyHalted(builder config.PublicKey) error {
-	if _, err := os.Stat(l.haltFile(builder)); errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if slices.ContainsFunc(l.haltFiles(builder), func(path string) bool { return !isAbsent(path) }) {
+		return errStrayed
 	}
-	return errStrayed
+	return nil
+}
+
+func isAbsent(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }

@@ -346,3 +346,20 @@ func TestNoErrorHasTheSecretInAnExecutionNodesURL(t *testing.T) {
 		require.NotContains(t, err.Error(), "SECRET")
 	}
 }
+
+func TestAHaltLastsBesideTheLogThatTheOperatorNamed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		for _, strayed := range []bool{true, false} {
+			keystore := filepath.Join(t.TempDir(), "wallet.json") // as in a new container
+			require.NoError(t, os.WriteFile(keystore, nil, 0o600))
+			paths, err := refill.LogsOf(keystore, w.path)
+			require.NoError(t, err)
+			w.restart()
+			require.NoError(t, w.sender.Log.Close())
+			w.sender.Log, err = refill.OpenLog(paths...)
+			require.NoError(t, err)
+			w.relays["bo"].StakeStrayed = strayed
+			require.ErrorContains(t, w.step(), "may be stolen")
+		}
+	})
+}

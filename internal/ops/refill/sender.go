@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
@@ -88,8 +89,8 @@ func (s *Sender) lookUnlessHalted(ctx context.Context) (n Need, err error) {
 		n, err = s.look(ctx, ours)
 	}
 	if errors.Is(err, errStrayed) {
-		s.halted = errors.Join(fmt.Errorf("%w: nothing more is sent to this builder until %s is deleted and this command is started again",
-			err, s.Log.haltFile(ours.Key)), s.Log.halt(ours.Key, err))
+		s.halted = errors.Join(fmt.Errorf("%w: nothing more is sent to this builder until you delete %s, and this command is started again",
+			err, strings.Join(s.Log.haltFiles(ours.Key), " and ")), s.Log.halt(ours.Key, err))
 	}
 	return n, cmp.Or(s.halted, err)
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/stake"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
@@ -16,7 +17,7 @@ func TestANoteIsStoredWithTheBookInARecordThatEveryLevelKeeps(t *testing.T) {
 	config := replicated.Config{Dir: t.TempDir(), Roster: peers.Roster, Peers: peers.Ports[0]}
 	table, err := Open(config, "coop", nil)
 	require.NoError(t, err)
-	news := stake.History{Tenures: []stake.Tenure{{From: 3, MaxBid: 9}}, Listings: []stake.Listing{{Index: 4}}, Stray: 9}
+	news := stake.History{Tenures: []stake.Tenure{{From: 3, MaxBid: 9}}, Listings: []stake.Listing{{Index: 4}}, Strays: []auction.Slot{9}}
 	table.Note(news)
 	require.Error(t, table.Record(t.Context(), stake.Book{Audited: 32}), "no peer is up")
 	peers.Settle(t)
@@ -34,7 +35,7 @@ func TestANoteIsStoredWithTheBookInARecordThatEveryLevelKeeps(t *testing.T) {
 }
 
 func FuzzARecordFromAPeer(f *testing.F) {
-	f.Add([]byte{0xa1, 0x03, 0x09})
+	f.Add([]byte{0xa1, 0x06, 0x81, 0x09})
 	f.Fuzz(func(t *testing.T, note []byte) {
 		var table Table
 		table.heed(note)
