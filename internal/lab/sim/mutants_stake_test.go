@@ -22,6 +22,7 @@ var stakeMutants = []mutant{
 	{"no stake is bid without a former builder's last payload", OneLoss, "stake/stake.go", "case b.Former && i == 0:\n\t\t\ta.Awaited = &b", "case b.Former && i == 0:"},
 	{"a stray outlasts the audit that found it", Strays, "stake/history.go", "return History{Strays: a.strays}", "return History{}"},
 	{"a stray outlasts later news", Strays, "stake/history.go", "union(h.Strays, other.Strays, cmp.Compare)", "other.Strays"},
+	{"an old slot is judged by its own builder", OneLoss, "stake/history.go", "if t.From <= slot {", "if t.From <= slot+1e6 {"},
 	{"a young builder's audit reads back to the book", Takings, "stake/stake.go", "since = builder.Began", "since = builder.Since"},
 	{"a relay's own file backs no stake", OnePolicy, "stake/adoption.go", "return file, false", "return file, true"},
 	{"an edit does not outrank the adopted policy", OnePolicy, "stake/adoption.go", "return adopted, true", "return file, true"},

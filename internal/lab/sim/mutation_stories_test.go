@@ -242,6 +242,7 @@ var stories = map[string]string{
 
 	"a former builder's miss stops the stake":                 "TestAMoveToAnotherBuilderLosesNoMissAndNoTakings",
 	"no stake is bid without a former builder's last payload": "TestAMoveToAnotherBuilderLosesNoMissAndNoTakings",
+	"an old slot is judged by its own builder":                "TestAMoveToAnotherBuilderLosesNoMissAndNoTakings",
 	"a young builder's audit reads back to the book":          "TestAMoveToAnotherBuilderLosesNoMissAndNoTakings",
 
 	"a synced vote counts for the slot":           "TestABlockIsReleasedThoughEveryRoundTripTakesOverASecond",
