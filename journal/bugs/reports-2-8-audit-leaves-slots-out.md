@@ -4,7 +4,7 @@
 
 **Cause.** Any 404 was taken for an empty slot.
 
-**Fix.** The node must have a block within 64 slots before the range, and one at its end or near the present. Otherwise the command fails, and names the slots.
+**Fix.** The node must show a block at or before the range's start, and its head must be past the range or near the present. A first try sought the head by slot too, and failed on the devnet's chain, which answers by slot only for sold blocks. Otherwise the command fails, and names the slots.
 
 **Cost.** None.
 

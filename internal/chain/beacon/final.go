@@ -80,3 +80,18 @@ func (c *Client) ProposerIn(ctx context.Context, slot auction.Slot) (index uint6
 	})
 	return h.proposer, h.canonical, err
 }
+
+// Forebear follows parents from the head, for at most some blocks, to the first at or before a slot. It returns the slot of the last that a node has.
+func (c *Client) Forebear(ctx context.Context, slot auction.Slot, blocks int) (auction.Slot, error) {
+	return firstAnswer(ctx, c, func(n *node, ctx context.Context) (auction.Slot, error) {
+		h, err := n.header(ctx, "head")
+		for ; err == nil && h.slot > slot && blocks > 0; blocks-- {
+			parent, failed := n.header(ctx, h.parent.String())
+			if hasStatus(failed, http.StatusNotFound) {
+				break
+			}
+			h, err = parent, failed
+		}
+		return h.slot, err
+	})
+}

@@ -24,8 +24,8 @@ const (
 	// slotsAtOnce are looked into together.
 	slotsAtOnce = 8
 	maxDays     = 400
-	// longestGap is the most empty slots that a node is believed about, and longestLag the most up to the present.
-	longestGap, longestLag = 64, 4
+	// A node's history is sought in longestGap slots, and then through longestWalk parents. Its head may be longestLag slots old.
+	longestGap, longestWalk, longestLag = 64, 1024, 4
 )
 
 // Chain is the pool's own beacon node.
@@ -33,6 +33,7 @@ type Chain interface {
 	Network() *eth.Network
 	Indexes(context.Context, []auction.PublicKey) (map[uint64]auction.PublicKey, error)
 	ProposerIn(context.Context, auction.Slot) (index uint64, found bool, err error)
+	Forebear(ctx context.Context, slot auction.Slot, blocks int) (auction.Slot, error)
 }
 
 // Audit is of some validators' slots.
@@ -118,28 +119,24 @@ func (a *Audit) slots() (first, end auction.Slot, err error) {
 	return first, end, nil
 }
 
-// checkHistory fails unless the node has a block at or beyond each end of the range, or the range ends near the present.
+// checkHistory fails unless the node's blocks reach both ends of the range.
 // A node denies a block that it lacks as it does an empty slot, and has its blocks without a gap.
 func checkHistory(ctx context.Context, chain Chain, first, end auction.Slot) error {
-	hasOneIn := func(from, to auction.Slot) (found bool, err error) {
-		for slot := from; slot <= to && !found && err == nil; slot++ {
-			_, found, err = chain.ProposerIn(ctx, slot)
+	if head, err := chain.Forebear(ctx, 0, 0); err != nil {
+		return err
+	} else if head+1 < end && head+longestLag < chain.Network().SlotAt(time.Now()) {
+		return fmt.Errorf("the beacon node has no block after slot %d, so it may be behind: use one that is in sync, or an earlier --to", head)
+	}
+	first = max(first, 1) // most nodes keep the genesis block, whatever else they lack
+	for slot := first; slot > 0 && slot+longestGap > first; slot-- {
+		if _, found, err := chain.ProposerIn(ctx, slot); err != nil || found {
+			return err
 		}
-		return found, err
 	}
-	// Most nodes keep the genesis block, whatever else they lack.
-	before := max(first, longestGap+1) - longestGap
-	if found, err := hasOneIn(before, max(first, 2)); err != nil {
-		return err
-	} else if !found {
-		return fmt.Errorf("the beacon node has no block from slot %d to %d, so it may lack the validators' own: use one with more history, or a later --from", before, first)
-	}
-	now := chain.Network().SlotAt(time.Now())
-	from := min(end-1, now-min(now, longestLag))
-	if found, err := hasOneIn(from, min(now, from+longestGap)); err != nil || found {
+	if oldest, err := chain.Forebear(ctx, first, longestWalk); err != nil || oldest <= first {
 		return err
 	}
-	return fmt.Errorf("the beacon node has no block from slot %d on, so it may be behind: use one that is in sync, or an earlier --to", from)
+	return fmt.Errorf("the beacon node shows no block at or just before slot %d, so it may lack the validators' own: use one with more history, or a later --from", first)
 }
 
 type search struct {

@@ -87,9 +87,16 @@ func (n node) ProposerIn(_ context.Context, slot auction.Slot) (uint64, bool, er
 	return 0, n.from <= slot && slot <= n.to && slot%2 == 0, nil
 }
 
+func (n node) Forebear(_ context.Context, slot auction.Slot, blocks int) (auction.Slot, error) {
+	if blocks == 0 {
+		return n.to, nil
+	}
+	return max(n.from, slot/2*2), nil
+}
+
 func TestANodeThatLacksBlocksIsNotTakenToHaveEmptySlots(t *testing.T) {
 	require.NoError(t, checkHistory(t.Context(), node{from: 100, to: 1000}, 101, 1000))
 	require.NoError(t, checkHistory(t.Context(), node{from: 100, to: 500}, 101, 500))
-	require.ErrorContains(t, checkHistory(t.Context(), node{from: 102, to: 1000}, 101, 500), "from slot 37 to 101")
-	require.ErrorContains(t, checkHistory(t.Context(), node{from: 0, to: 490}, 101, 500), "from slot 499 on")
+	require.ErrorContains(t, checkHistory(t.Context(), node{from: 102, to: 1000}, 101, 500), "before slot 101")
+	require.ErrorContains(t, checkHistory(t.Context(), node{from: 0, to: 490}, 101, 500), "after slot 490")
 }
