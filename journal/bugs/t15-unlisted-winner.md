@@ -11,4 +11,4 @@ But only the entry relay tells holders to mark their copies valid, or a coordina
 
 **Fix.** A holder that finds its staged copy's bid stored marks it by itself, if nobody has asked within a second (`replication/marks.go`). Marking at once would add a write to every bid. It costs a second write of the mark when the entry relay's is over a second late.
 
-**Test.** `TestAGloasBidThatIsServedIsMarkedThoughItsEntryRelayDies`.
+**Test.** `TestAGloasBidThatIsServedIsMarkedThoughItsEntryRelayDies`, and a mutant.

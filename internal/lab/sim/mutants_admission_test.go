@@ -6,6 +6,7 @@ var admissionMutants = []mutant{
 	{"a doubted builder gets every other grant", BestSold, "replication/prospects.go", "return len(all) > 0 &&", "return len(all) < 0 &&"},
 	{"beaten stake needs its second opinion too", Seconded, "replication/entry.go", " && !x.facts.unseconded", ""},
 	{"outbid waits for a quorum to hear of the better bid", Truthful, "admission/beaten.go", "step.MergedAt + gossip.LongestHold", "min(step.MergedAt+gossip.LongestHold, freshness.Never)"},
+	{"a holder marks a stored bid by itself", Kept, "replication/replication.go", "r.markOverdue()", ""},
 	{"a stored bid spares lower ones their runs", Truthful, "admission/admission.go", "a.Emit(Outbidding{bid})", ""},
 	{"a block that hangs gives up its place at the simulator", Fair, "turns/next.go", "e.Stage == Running && !e.hung", "e.Stage == Running"},
 	{"a sender with no credit gets turns at the simulator", Fair, "turns/next.go", "e != nil && (due ||", "e != nil && lane == Believed && (due ||"},

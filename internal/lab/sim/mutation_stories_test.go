@@ -30,6 +30,7 @@ var stories = map[string]string{
 	"a failure ends a pledge of any sequence":              "TestAFailedBidIsWithdrawnWhateverSequenceItsTwinHas",
 	"a failure outlasts its builder's later bids":          "TestAFailedBidIsNotPledgedWhenItIsSentAgain",
 	"a failure is withdrawn though no collateral is known": "TestAFailedBidIsWithdrawnByARelayThatHasNotHeardOfItsCollateral",
+	"a holder marks a stored bid by itself":                "TestAGloasBidThatIsServedIsMarkedThoughItsEntryRelayDies",
 	"firm pledges have a lane of their own":                "TestAFirmBidIsPledgedAfterAReplaceableOne",
 
 	"holders are the quickest voters":       "TestAVoterThatOftenStallsHoldsNoBid",
