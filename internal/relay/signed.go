@@ -34,11 +34,11 @@ func (r *Relay) recallSignedBlocks(ctx context.Context) {
 	}
 }
 
-// awaitSigned waits twice as long before each look, since the nodes may be catching up too.
+// awaitSigned looks twice a slot, and then ever less often, since the nodes may be catching up too. A slot after they show the block, an audit calls it a stray if it has no row.
 func (r *Relay) awaitSigned(ctx context.Context, slot auction.Slot) {
-	const looks = 10
+	const quick, looks = 128, 137
 	var shown atomic.Bool
-	for look := 0; look < looks && wait.For(ctx, r.network.SlotDuration<<look/2) && !shown.Load(); look++ {
+	for look := 0; look < looks && wait.For(ctx, r.network.SlotDuration<<max(look-quick, 0)/2) && !shown.Load(); look++ {
 		r.beacon.Look(slot, nil, false, func(held beacon.Held) {
 			if held.Block == nil {
 				return
