@@ -180,7 +180,7 @@ func TestARelaySaysWhenItsURLIsNotTheNetworks(t *testing.T) {
 	require.Contains(t, string(n.call(t, tokyo, "/", jsonType, nil).body), "which is not one of the network's URLs")
 	ask().requireRefusal(t, "wrong_request_auth")
 	n.requireSays(t, tokyo, "status", true, `url_not_listed: a proposer that knows this relay as "127\.`)
-	require.Regexp(t, "FAIL +relay +it is running, but a proposer", doctorAtTokyo(sh))
+	require.Regexp(t, "FAIL +relay +it is running, but a proposer.*\n.*--add-url URL", doctorAtTokyo(sh))
 
 	n.approve(sh, sh.run("roster next --url tokyo-1="+url), usEast, usWest, euWest)
 	n.awaitRoster(t, 2, tokyo)

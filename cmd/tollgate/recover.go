@@ -24,7 +24,7 @@ Repair likewise waits for a present or former voter that may have the last copy 
 First make sure that the named voters are switched off, and ask every member whether the roster has been replaced. ` +
 		`If it has, install the newest roster instead: a voter that is only out of reach may be serving under it.
 
-The command refuses while any relay has a later roster installed than the data folders know. docs/recovery.md says how to go on under that one.`
+The command refuses if a relay of the roster that the data folders know has a later one installed. docs/recovery.md says how to go on under that one.`
 }
 
 func (c *recoverCmd) Run(ctx context.Context) error {

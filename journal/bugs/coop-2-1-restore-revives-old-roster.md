@@ -12,6 +12,8 @@ Status and the refusals name `tollgate roster refound --from`, which goes on und
 
 **Not chosen.** Letting the installed file take over at the operator's word would make one member's file a roster that nobody is known to have approved, under the name of a network that may still run elsewhere. A new network has a new identity, and every member installs it.
 
+**What is left.** Only the relays of the roster that the folders know can be asked. If the newer file is only at a relay that joined since, `recover` goes ahead, as a second tester (a model) showed. That is K15.
+
 **Cost.** `recover` takes up to 2 s, and needs every voter that it does not name to be running. A proposal that never took over must be withdrawn first.
 
 **Tests.** `TestAWholeNetworkIsRestoredUnderItsNewestRoster` plays the manual's steps on real relays, from backups and from empty disks, after one change and after two. `TestNoWaiverGoesBackOnAFileThatAnyRelayHasInstalled` covers a file at another relay.

@@ -99,7 +99,7 @@ var checks = []struct {
 	{SettingsUnagreed, facts.settingsUnagreed, "Make `close_at` and `[on_chain_builder]` the same in every relay's roster file. No restart is needed."},
 	{"edit_ignored", facts.editIgnored, "Run `tollgate roster withdraw` to undo the edit. To change the setting, members approve what `tollgate roster next` prints."},
 	{"settings_differ", facts.settingsDiffer, "Agree on one value. A new `retention` applies when the relay restarts."},
-	{URLNotListed, facts.urlNotListed, "If that is this relay's name, have the members approve `tollgate roster next --url NAME=URL`."},
+	{URLNotListed, facts.urlNotListed, "If that is this relay's name, have the members approve `tollgate roster next --add-url URL`."},
 	{"disk_refusing", facts.diskRefusing, "Free some space or mend the disk. The relay resumes by itself."},
 	{"archive_failing", facts.archiveFailing, "Mend the archive, or this relay's access to it. Until then the relay deletes nothing more, so watch its disk."},
 	{"disk_filling", facts.diskFilling, "Move `data_dir` to a larger disk, or set a shorter `retention`."},
