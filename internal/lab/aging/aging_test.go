@@ -47,6 +47,8 @@ type world struct {
 	acked         map[auction.Slot][]*auction.Bid
 	sold, overdue auction.Slot
 	archived      map[*auction.Bid]bool
+	// A quorum has lost its disks since it saw the slots from lostFrom to before lostBelow.
+	lostFrom, lostBelow auction.Slot
 }
 
 func TestOldBidsAndTheirTracesOutlastFaults(t *testing.T) {

@@ -29,7 +29,7 @@ func (w *world) checkList(slot auction.Slot, allIsWell bool) {
 	require.ErrorAs(w, err, &refusal)
 	excused := !allIsWell
 	if refusal.Code == auction.Expired {
-		excused = slot <= firstSlot || w.traceSlots == 0 && slot < w.overdue
+		excused = slot <= firstSlot || w.traceSlots == 0 && slot < w.overdue || w.lostFrom <= slot && slot < w.lostBelow
 	}
 	require.True(w, excused, "voter %d refuses slot %d, in slot %d: %v", v.id, slot, w.closed(), err)
 }

@@ -1,14 +1,11 @@
 package aging
 
 import (
-	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/bubble"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
-	"github.com/tollgate-relay/tollgate/internal/records/ledger"
 )
 
 // Bids do not outlast these faults, but every list must.
@@ -71,25 +68,16 @@ func TestNoSlotSinceAQuorumsBackupsIsListedInPart(t *testing.T) {
 				v.start(false)
 			}
 			restored := w.sold
+			w.lostFrom, w.lostBelow = backedUp-2, restored
 			w.pass(slotTime)
 			for range 2 {
 				w.pass(8 * slotTime)
 				for slot := auction.Slot(firstSlot + 2); slot < restored; slot++ {
-					w.checkListUnlessLost(slot, slot >= backedUp-2)
+					w.checkList(slot, true)
 				}
 				w.restartInTurn(func(*voter) {})
 			}
 			w.settle()
 		})
 	}
-}
-
-func (w *world) checkListUnlessLost(slot auction.Slot, mayBeLost bool) {
-	q := ledger.All(ledger.Received)
-	q.Oldest, q.Newest = slot, slot
-	_, err := w.anyVoter().ledger.Find(w.Context(), q)
-	if refusal, ok := errors.AsType[*auction.Refusal](err); !mayBeLost || !ok || refusal.Code != auction.Expired {
-		w.checkList(slot, true)
-	}
-	w.pass(120 * time.Millisecond)
 }
