@@ -72,6 +72,9 @@ func (p *process) queues(event node.Event) bool {
 		return false
 	}
 	switch received, is := event.(node.Received); {
+	case isAwaited(event):
+		p.machine.core.spend(p.world.now, eventCost)
+		return false
 	case is && received.Payload == nil:
 		p.machine.core.spend(p.world.now, costOf(received.Message))
 		load.inbox.Add(received, p.clocks().Mono)
@@ -80,6 +83,15 @@ func (p *process) queues(event node.Event) bool {
 	}
 	p.scheduleTurn()
 	return true
+}
+
+// isAwaited reports whether a relay answers nobody until its node has had an event.
+func isAwaited(event node.Event) bool {
+	switch event.(type) {
+	case node.Observed, node.Served:
+		return true
+	}
+	return false
 }
 
 func isTick(event node.Event) bool {
