@@ -11,6 +11,6 @@ See [never collapse](../never-collapse.md).
 
 **Cost.** A link that heals may be noticed 150 ms later. A reply may have cuts that were spent up to a second ago.
 
-**Still so.** The busy slots refuse 12 to 25% of headers on those cores.
+**Still so.** On those cores 12 to 29% of headers are refused, and 2 of 15 busy slots went unsold.
 
 **Tests.** `TestARelayThatHearsNothingPullsSeldomAndIsSoonFreshAgain`, `TestABacklogOfRepeatsDelaysNoSale` and the tests of `core/inbox`.
