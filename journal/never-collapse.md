@@ -49,5 +49,5 @@ No one rule's loss brings that collapse back, so each mutant is caught by a coun
 ## What remains
 
 In `aftermath`, where 15 relays share two cores, every calm slot now sells. In five runs 13 of the 15 busy slots sold, and 12 to 29% of headers were refused.
-A tester (a model) made the worst of those runs, in which 3 of 24 deliveries broke the second and one had no payload in 6 s. That was not traced. Its envelope in `lost-envelope` took 1.46 s. Signatures are 22% of all CPU, and no other one job stands out.
+A tester (a model) made the worst of those runs, in which 3 of 24 deliveries broke the second and one relay refused its block after 3 s. That was not traced. Its envelope in `lost-envelope` took 1.46 s. Signatures are 22% of all CPU, and no other one job stands out.
 A relay takes bids until it is 1 s stale, but serves only up to 400 ms. Shedding bids sooner would trade them for headers, and was not tried.
