@@ -6,7 +6,9 @@
 
 **Cause.** Samples of peers' clocks expire after 2 s, and a relay with none went by its own clock, though it had just seen that to be wrong. Detoured replies gave no sample at all.
 
-**Fix.** With no samples a relay keeps the last time that they gave, by its monotonic clock. It goes by its wall clock only while that stays within 1% of the time since. Detoured replies give rough samples, which count only while there are no others.
+**Fix.** With no samples a relay keeps the last time that they gave, by its monotonic clock. It goes by its wall clock only while that stays within 1% of the time since. Detoured replies give rough samples, which count only while too few come directly.
+
+A second tester broke the first version with two wrong clocks that were cut off together, and bore each other out. So a voter also keeps its time while it hears no quorum.
 
 | Option | Result |
 |---|---|
@@ -17,4 +19,4 @@
 
 **A changed test.** `TestSilentPeersLoseTheirSay` demanded the bug. It now demands that silent peers lose their say to any peer that is heard.
 
-**Tests.** `TestARelayThatHearsNobodyDoesNotGoBackToItsWrongClock` and `TestARelayThatStartsWithOnlyDetoursLearnsThatItsClockIsWrong`, each with a mutant.
+**Tests.** `TestTwoWrongClocksDoNotBearEachOtherOut`, `TestARelayThatHearsNobodyDoesNotGoBackToItsWrongClock` and `TestARelayThatStartsWithOnlyDetoursLearnsThatItsClockIsWrong`, each with a mutant.

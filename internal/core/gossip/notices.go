@@ -90,6 +90,9 @@ func (g *Gossip) reckonInformed() {
 	g.informedAt = max(g.informedAt, freshness.NthLatest(times, h.Roster.Majority()))
 	host.Assert(g.informedAt <= h.Now, "no relay is informed as of the future")
 	h.Notices.Complete(g.informedAt)
+	if g.informedAt > g.startedAt {
+		g.clock.HeardQuorum(g.informedAt)
+	}
 }
 
 // informedBy returns the instant as of which this relay has the notices of most of a region's voters, all of them whole.

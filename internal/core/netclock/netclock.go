@@ -72,8 +72,10 @@ type Clock struct {
 	guide *guide
 	// held is the last median that rested on samples.
 	held *reading
-	// rough has the exchanges that were longer one way. They count only while there are no others.
-	rough *Clock
+	// samples are chosen from these two.
+	direct, rough  []sample
+	quorumAt       time.Duration
+	hasHeardQuorum bool
 }
 
 // reading is network time as an offset from the monotonic clock.
@@ -93,46 +95,51 @@ func (c *Clock) Expect(now, wall time.Duration) { c.expected = new(wall - now) }
 
 // Sample records that a peer's clock read wall between askedAt and now.
 func (c *Clock) Sample(peer roster.RelayID, wall, askedAt, now time.Duration) {
-	roundTrip := now - askedAt
-	if roundTrip > slowestExchange {
-		return
-	}
-	s := sample{peer: peer, offset: wall + roundTrip/2 - now, roundTrip: roundTrip, takenAt: now, heardAt: now}
-	i := c.indexOf(peer)
-	if i < 0 {
-		c.samples = append(c.samples, s)
-		c.known = false
-		return
-	}
-	// The quickest exchange is the most exact. A slower one replaces it only if
-	// the two cannot both be right, or the old one has had time to drift.
-	held := c.samples[i]
-	contradicts := (s.offset - held.offset).Abs() > (s.roundTrip+held.roundTrip)/2
-	if contradicts || s.roundTrip <= held.roundTrip+(now-held.takenAt)/1000 {
-		c.samples[i] = s
-	}
-	c.samples[i].heardAt = now
-	c.known = c.known && (c.voter || !contradicts) // each level of followers would add its own wait
+	c.direct = c.with(c.direct, peer, wall, askedAt, now)
 }
 
 // SampleRoughly is Sample for an exchange that was longer one way. It still shows a clock that is far out.
 func (c *Clock) SampleRoughly(peer roster.RelayID, wall, askedAt, now time.Duration) {
-	if c.rough == nil {
-		c.rough = New(c.voter)
-	}
-	c.rough.Sample(peer, wall, askedAt, now)
-	c.known = c.known && (len(c.samples) > 0 || c.rough.known)
+	c.rough = c.with(c.rough, peer, wall, askedAt, now)
 }
+
+func (c *Clock) with(samples []sample, peer roster.RelayID, wall, askedAt, now time.Duration) []sample {
+	roundTrip := now - askedAt
+	if roundTrip > slowestExchange {
+		return samples
+	}
+	s := sample{peer: peer, offset: wall + roundTrip/2 - now, roundTrip: roundTrip, takenAt: now, heardAt: now}
+	i := indexOf(samples, peer)
+	if i < 0 {
+		c.known = false
+		return append(samples, s)
+	}
+	// The quickest exchange is the most exact. A slower one replaces it only if
+	// the two cannot both be right, or the old one has had time to drift.
+	held := samples[i]
+	contradicts := (s.offset - held.offset).Abs() > (s.roundTrip+held.roundTrip)/2
+	if contradicts || s.roundTrip <= held.roundTrip+(now-held.takenAt)/1000 {
+		samples[i] = s
+	}
+	samples[i].heardAt = now
+	c.known = c.known && (c.voter || !contradicts) // each level of followers would add its own wait
+	return samples
+}
+
+// HeardQuorum says as of when a quorum was last heard, directly or not.
+func (c *Clock) HeardQuorum(at time.Duration) { c.quorumAt, c.hasHeardQuorum = at, true }
 
 // Inherit records a doubt that a follower's source has about the time that it has just given.
 func (c *Clock) Inherit(peer roster.RelayID, doubt message.TimeDoubt) {
-	if i := c.indexOf(peer); i >= 0 {
-		c.samples[i].doubt = doubt
+	for _, samples := range [...][]sample{c.direct, c.rough} {
+		if i := indexOf(samples, peer); i >= 0 {
+			samples[i].doubt = doubt
+		}
 	}
 }
 
-func (c *Clock) indexOf(peer roster.RelayID) int {
-	return slices.IndexFunc(c.samples, func(held sample) bool { return held.peer == peer })
+func indexOf(samples []sample, peer roster.RelayID) int {
+	return slices.IndexFunc(samples, func(held sample) bool { return held.peer == peer })
 }
 
 // Settled reports whether this clock has had more to go by than its own guess.
@@ -166,17 +173,12 @@ func (c *Clock) Now(now, wall time.Duration) time.Duration {
 }
 
 func (c *Clock) revise(now, own time.Duration) {
-	c.samples = slices.DeleteFunc(c.samples, func(s sample) bool { return now-s.heardAt > sampleLife })
+	c.choose(now)
 	if c.guide != nil && now-c.guide.heardAt > sampleLife {
 		c.guide = nil
 	}
 	if len(c.samples) > 0 {
 		c.held = &reading{c.estimate(own), now}
-	} else if c.rough != nil {
-		c.rough.expected = c.expected
-		if c.rough.revise(now, own); len(c.rough.samples) > 0 {
-			c.held = c.rough.held
-		}
 	}
 	c.median, c.revisedAt, c.known = c.keptTime(now, own), now, true
 	c.doubt = message.TimeDoubt{}
@@ -185,6 +187,26 @@ func (c *Clock) revise(now, own time.Duration) {
 		source := c.bestSource()
 		c.allowFor(source.offset - source.doubt.Earlier)
 		c.allowFor(source.offset + source.doubt.Later)
+	}
+}
+
+// choose picks the samples that have a say.
+func (c *Clock) choose(now time.Duration) {
+	isOld := func(s sample) bool { return now-s.heardAt > sampleLife }
+	c.direct, c.rough, c.samples = slices.DeleteFunc(c.direct, isOld), slices.DeleteFunc(c.rough, isOld), c.samples[:0]
+	// The few that a voter hears while it is cut off may share its wrong clock.
+	if c.voter && c.hasHeardQuorum && now-c.quorumAt > sampleLife/2 {
+		return
+	}
+	c.samples = append(c.samples, c.direct...)
+	for _, s := range c.rough {
+		if indexOf(c.direct, s.peer) < 0 {
+			c.samples = append(c.samples, s)
+		}
+	}
+	// A follower needs one source, and a voter most of those that it hears.
+	if direct := len(c.direct); !c.voter && direct > 0 || 2*direct > len(c.samples) {
+		c.samples = c.samples[:direct]
 	}
 }
 

@@ -242,3 +242,12 @@ func TestAFollowerAllowsForItsOwnClockAndItsSourcesDoubtAtOnce(t *testing.T) {
 	follower.Now(now, now-70*ms)
 	assert.Equal(t, message.TimeDoubt{Earlier: 20 * ms, Later: 50 * ms}, follower.Doubt())
 }
+
+func TestAClockThatDetoursHideIsDoubted(t *testing.T) {
+	c := New(true)
+	for peer := range roster.RelayID(2) {
+		c.SampleRoughly(peer, now-100*ms, now-200*ms, now)
+	}
+	assert.Equal(t, now+70*ms, c.Now(now, now+70*ms))
+	assert.Equal(t, 70*ms, c.Doubt().Earlier)
+}

@@ -2,7 +2,8 @@ package sim
 
 var feedMutants = []mutant{
 	{"silence does not mend a clock", RightTime, "netclock/netclock.go", "if c.held == nil || (own", "if len(c.samples) == 0 || c.held == nil || (own"},
-	{"a detour shows a wrong clock", RightTime, "netclock/netclock.go", "len(c.rough.samples) > 0 {", "len(c.rough.samples) < 0 {"},
+	{"a detour shows a wrong clock", RightTime, "netclock/netclock.go", "if indexOf(c.direct, s.peer) < 0 {", "if indexOf(c.direct, s.peer) < -1 {"},
+	{"a minority's clocks set no time", RightTime, "netclock/netclock.go", "c.voter && c.hasHeardQuorum", "false && c.hasHeardQuorum"},
 	{"a payload that the next block leaves out is abandoned", Abandoned, "feeds/stance.go", "case f.forks.leavesOut(key, root):", "case false && f.forks.leavesOut(key, root):"},
 	{"a node is asked for an auction that nobody heard", Available, "feeds/recall.go", "f.spokeAt}, true", "f.spokeAt}, false"},
 	{"only a root that is seen gone frees lower bids", Fresh, "gossip/backing.go", "!g.tips.IsSeenGone(rival.Key, fresh)", "g.tips.Judge(rival.Key, fresh) != tips.Abandoned"},

@@ -48,3 +48,25 @@ func TestARelayThatStartsWithOnlyDetoursLearnsThatItsClockIsWrong(t *testing.T) 
 		s.keepsTime(r, 3*time.Second)
 	})
 }
+
+func TestTwoWrongClocksDoNotBearEachOtherOut(t *testing.T) {
+	t.Parallel()
+	for _, detours := range []bool{false, true} {
+		t.Run("", func(t *testing.T) {
+			tellOn(t, oneVoterEach(), func(s story) {
+				r, other := s.voters(euWest)[0], s.voters(euNorth)[0]
+				s.stepClock(r, 3*time.Second, time.Hour)
+				s.stepClock(other, 3*time.Second, time.Hour)
+				s.runFor(clockMemory)
+				if detours {
+					s.cut(only(r), in(usEast, usWest, tokyo), time.Hour)
+					s.stop(r, crash, ms)
+					s.runFor(clockMemory)
+				} else {
+					s.cut(only(r, other).others, only(r, other), time.Hour)
+				}
+				s.keepsTime(r, 5*time.Second)
+			})
+		})
+	}
+}
