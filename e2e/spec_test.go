@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
 	"github.com/tollgate-relay/tollgate/internal/ops/config/tomlfile"
+	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
 // tokyoWithSpec stops that relay, and returns a shell in which it starts with a beacon node whose spec is edited.
@@ -69,14 +71,19 @@ func TestARunningRelayFollowsARaisedBlobLimit(t *testing.T) {
 	}).command("relay")
 	require.NoError(t, relay.Start())
 	t.Cleanup(func() { _ = relay.Wait() }) // the test's end kills it
-	n.awaitReady(t, tokyo)
-	bidTwoBlobs := func() answer {
+	n.awaitStatus(t, tokyo, func(s status.Status) bool { return strings.Contains(s.Refusing, "schedule of forks") })
+	twoBlobs := func() []byte {
 		parent := n.nextAuction().Final()
-		return n.insist(t, tokyo, bidsPath, sszType, n.newBid(parent, 100).Submit(n.body(parent.Attributes.Slot, 2)).SSZ())
+		return n.newBid(parent, 100).Submit(n.body(parent.Attributes.Slot, 2)).SSZ()
 	}
-	bidTwoBlobs().requireRefusal(t, auction.BadPayload)
+	var refused answer
+	for bid, deadline := twoBlobs(), time.Now().Add(patience); !bytes.Contains(refused.body, []byte("over the limit of 1")); time.Sleep(50 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "%s", refused.body)
+		refused = n.call(t, tokyo, bidsPath, sszType, bid)
+	}
+	refused.requireRefusal(t, auction.Unavailable) // and not for good, since the other relays would take it
 
 	raised.Store(true)
 	time.Sleep(n.eth.SlotDuration)
-	bidTwoBlobs().require(t, http.StatusOK)
+	n.insist(t, tokyo, bidsPath, sszType, twoBlobs()).require(t, http.StatusOK)
 }

@@ -14,3 +14,5 @@
 One voter's word is not enough, or a minority of outdated nodes could stop the network. Relays of v0.7.0 do not answer, and so outvote nobody.
 
 **Test.** `TestARelayThatMissedAForkSendsItsClientsElsewhere`.
+
+**A changed test.** `TestARunningRelayFollowsARaisedBlobLimit` demanded a final `bad_payload` from a relay whose node alone had the lower limit. It now demands `unavailable` with that same reason, and as before 200 once the node has the limit.
