@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth/ethtest"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
@@ -77,4 +79,8 @@ func TestARelayThatMissedAForkSendsItsClientsElsewhere(t *testing.T) {
 	require.ErrorContains(t, err, "schedule of forks")
 	n.awaitStatus(t, tokyo, func(s status.Status) bool { return !s.Ready && strings.Contains(s.Refusing, "schedule of forks") })
 	n.bid(t, usEast, parent, 100*gwei)
+
+	n.breakNow(t, scenario.Cut, "tokyo")
+	time.Sleep(n.eth.SlotDuration)
+	n.call(t, tokyo, bidsPath, sszType, n.submission(n.nextAuction().Final(), 100*gwei).SSZ()).requireRefusal(t, auction.Unavailable)
 }

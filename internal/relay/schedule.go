@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -21,6 +23,9 @@ const askRules rpc.Procedure[rulesQuestion, [ruledSlots]slotRules] = "beacon.rul
 
 // ruledSlots reach from the present one far enough ahead that the answer is in before a slot goes on sale.
 const ruledSlots = 4
+
+// firstComparison is soon, since a relay that has just started knows of no verdict.
+const firstComparison = 50 * time.Millisecond
 
 type rulesQuestion struct {
 	_    struct{} `level:"9"`
@@ -58,13 +63,15 @@ func (r *Relay) compareSchedules(ctx context.Context) {
 	askRules.Handle(r.calls, func(_ context.Context, _ roster.RelayID, q rulesQuestion) ([ruledSlots]slotRules, error) {
 		return r.rulesFrom(q.From), nil
 	})
-	for range wait.Every(ctx, r.network.SlotDuration/4) {
-		r.compareSchedule(ctx)
+	for pause := firstComparison; wait.For(ctx, pause); {
+		if pause = min(2*pause, r.network.SlotDuration/4); r.compareSchedule(ctx) {
+			pause = r.network.SlotDuration / 4
+		}
 	}
 }
 
-// compareSchedule asks all voters only if one differs.
-func (r *Relay) compareSchedule(ctx context.Context) {
+// compareSchedule asks all voters only if one differs. It reports whether it got a verdict: silence changes none.
+func (r *Relay) compareSchedule(ctx context.Context) (decided bool) {
 	ctx, cancel := context.WithTimeout(ctx, r.network.SlotDuration/4)
 	defer cancel()
 	now, others, members := r.network.SlotAt(r.networkTime()), r.otherVoters(), r.home().Members()
@@ -79,16 +86,29 @@ func (r *Relay) compareSchedule(ctx context.Context) {
 		return 0, errSameRules
 	}
 	if len(others) == 0 {
-		return
+		return true
 	}
 	if r.outvotedFrom.Load() == nil {
 		if _, err := differsFrom(others[rand.N(len(others))]); err != nil { //nolint:gosec // any voter will do
-			return
+			return errors.Is(err, errSameRules)
 		}
 	}
-	var from *auction.Slot
-	if firsts, err := quorum.Call(ctx, others, members.IsQuorum, 0, differsFrom); err == nil {
-		from = new(slices.Max(firsts))
+	var agreeing sync.Map
+	firsts, err := quorum.Call(ctx, others, members.IsQuorum, 0, func(voter roster.RelayID) (auction.Slot, error) {
+		first, err := differsFrom(voter)
+		if errors.Is(err, errSameRules) {
+			agreeing.Store(voter, true)
+		}
+		return first, err
+	})
+	mayDiffer := func(voter roster.RelayID) bool {
+		_, agrees := agreeing.Load(voter)
+		return !agrees && voter != r.setup.Self.ID
 	}
-	r.outvotedFrom.Store(from)
+	if err == nil {
+		r.outvotedFrom.Store(new(slices.Max(firsts)))
+	} else if !members.IsQuorum(mayDiffer) {
+		r.outvotedFrom.Store(nil)
+	}
+	return err == nil
 }

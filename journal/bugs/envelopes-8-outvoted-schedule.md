@@ -13,6 +13,8 @@
 
 One voter's word is not enough, or a minority of outdated nodes could stop the network. Relays of v0.7.0 do not answer, and so outvote nobody.
 
+A third tester showed that a cut wiped the verdict. Only voters that agree now end it, and a relay that has just started asks after 50 ms. Until it has an answer, it still goes by its own nodes.
+
 **Test.** `TestARelayThatMissedAForkSendsItsClientsElsewhere`.
 
 **A changed test.** `TestARunningRelayFollowsARaisedBlobLimit` demanded a final `bad_payload` from a relay whose node alone had the lower limit. It now demands `unavailable` with that same reason, and as before 200 once the node has the limit.
