@@ -9,6 +9,9 @@
 **Fix.** Every `outbid` goes through `admission/beaten.go`. It waits until a quorum has answered a pull that left after the better bid came. A peer may hold a pull for 70 ms, so that is added.
 A rule for the entry relay alone was not built: a whole region that is cut off shares the bid, and so does one that can hear but not send.
 
-**Cost.** A bid that only a new bid beats waits a round trip and a round or two of gossip for its answer. One that an older bid beats is answered at once.
+That alone took the median `outbid` of the default scenario from 71 to 244 ms, so that its last round of headers came too late to test P5. So voters' words now prove it too, once every quorum has echoed a stored, firm, better bid. That gave 95 ms.
+Before Gloas no proof is needed, since staged receipts do not count.
+
+**Cost.** From Gloas on, a bid that only a new bid beats waits for those words, or beneath a replaceable leader for the round trip. One that an older bid beats is answered at once.
 
 **Test.** `TestNoBidIsOutbidByOneThatOnlyACutOffRelayKnows`, and a mutant.

@@ -26,6 +26,7 @@ import (
 
 // Gossip is what admission needs to know of the other relays' news.
 type Gossip interface {
+	Outechoed(auction.Key, auction.Rank) bool
 	Place(key auction.Key, parentRoot auction.Hash, rank *auction.Rank) auction.Key
 	QuorumAnnounces(auction.Key) bool
 	Standing(auction.Key) tips.Standing

@@ -18,7 +18,8 @@ import (
 // Its builder may still be ahead of them all, so it is not called outbid: the answer names the root on which it would be.
 //
 // The better bid may be known only to this relay, or to a few that are cut off with it, and never be sold.
-// So no bid is called beaten until a quorum has answered a pull that left after the better one had come.
+// So no bid is called beaten until voters' words show that every quorum knows the better one, or else,
+// which takes a round trip longer, until a quorum has answered a pull that left after it had come.
 
 var rootUnknown = auction.Refuse(auction.Unavailable, "a better bid has this parent hash, but this relay has yet to hear on which beacon root")
 
@@ -44,15 +45,22 @@ func (a *Admission) countBeaten(offer *Offer, change int) {
 
 type beaten struct {
 	Offer
-	// It is answered once the relay is fresh as of needs.
-	arrived, needs time.Duration
+	// It is answered once the relay is fresh as of needs, or as of placed if words show the better bid.
+	arrived, placed, needs time.Duration
 	// read is set if its payload has shown which auction it is for.
 	read bool
 }
 
+func (a *Admission) isProved(b *beaten) bool {
+	news := a.config.Gossip
+	freshAt := news.FreshAt(b.Key.Slot)
+	return freshAt >= b.needs || freshAt >= b.placed && news.Outechoed(b.Key, b.Rank)
+}
+
 // beatenSince returns the freshness that shows a quorum to have heard of a bid which beats an offer.
+// Before Gloas a bid is stored only once most regions hold it as valid, which shows that already.
 func (a *Admission) beatenSince(offer *Offer) time.Duration {
-	if found := a.config.Window.Find(offer.Key); found != nil {
+	if found := a.config.Window.Find(offer.Key); found != nil && a.PayloadDue(offer.Key.Slot) > 0 {
 		if step, beaten := found.Register.FirstToBeat(&offer.Rank); beaten {
 			return step.MergedAt + gossip.LongestHold
 		}
@@ -63,17 +71,17 @@ func (a *Admission) beatenSince(offer *Offer) time.Duration {
 // Outbid answers for a bid that has been read, and that a stored one beats.
 func (a *Admission) Outbid(request host.RequestID, bid *auction.Bid) {
 	offer := Offer{Request: request, Key: bid.Key, Rank: bid.Rank}
-	if needs := a.beatenSince(&offer); a.config.Gossip.FreshAt(bid.Key.Slot) >= needs {
+	if b := (beaten{Offer: offer, placed: freshness.Never, needs: a.beatenSince(&offer), read: true}); a.isProved(&b) {
 		a.Refuse(request, replication.Outbid)
 	} else {
-		a.await(&beaten{Offer: offer, needs: needs, read: true})
+		a.await(b)
 	}
 }
 
 // await keeps the order, since an offer that has queued for a grant came before those at the back, and its news may come sooner.
-func (a *Admission) await(b *beaten) {
+func (a *Admission) await(b beaten) {
 	at := sort.Search(len(a.beaten), func(i int) bool { return a.beaten[i].needs > b.needs })
-	a.beaten = slices.Insert(a.beaten, at, b)
+	a.beaten = slices.Insert(a.beaten, at, &b)
 }
 
 // refuseUnread answers an offer whose payload has not been seen, unless that must wait.
@@ -82,17 +90,17 @@ func (a *Admission) refuseUnread(offer Offer, arrived time.Duration, refusal *au
 		a.Refuse(offer.Request, refusal)
 		return
 	}
-	needs := a.beatenSince(&offer)
+	b := beaten{Offer: offer, arrived: arrived, placed: freshness.Never, needs: a.beatenSince(&offer)}
 	if !a.isPlacedSurely(&offer) {
-		needs = max(needs, arrived)
+		b.placed, b.needs = arrived, max(b.needs, arrived)
 	}
 	switch sender, all := payers(&offer); {
-	case a.config.Gossip.FreshAt(offer.Key.Slot) >= needs:
+	case a.isProved(&b):
 		a.Refuse(offer.Request, a.outbid(&offer))
 	case a.beatenOf[sender] >= maxBeatenOfSender, a.beatenOf[all] >= maxBeatenOfClass:
 		a.Refuse(offer.Request, queueFull)
 	default:
-		a.await(&beaten{Offer: offer, arrived: arrived, needs: needs})
+		a.await(b)
 		a.countBeaten(&offer, +1)
 	}
 }
@@ -120,15 +128,15 @@ func (a *Admission) isPlacedSurely(offer *Offer) bool {
 // Heard screens again the beaten offers that have waited for a quorum's news, or can wait no longer.
 func (a *Admission) Heard() {
 	for len(a.beaten) > 0 {
-		b, news := a.beaten[0], a.config.Gossip
-		freshAt, over := news.FreshAt(b.Key.Slot), b.Key.Slot < a.config.Window.Oldest()
-		if freshAt < b.needs && a.Now-freshAt <= cutOffLimit && !over {
+		b := a.beaten[0]
+		proved, over := a.isProved(b), b.Key.Slot < a.config.Window.Oldest()
+		if !proved && a.Now-a.config.Gossip.FreshAt(b.Key.Slot) <= cutOffLimit && !over {
 			return
 		}
 		switch a.beaten[0], a.beaten = nil, a.beaten[1:]; {
 		case !b.read:
-			a.screenAgain(b, freshAt)
-		case freshAt >= b.needs:
+			a.screenAgain(b, proved)
+		case proved:
 			a.Refuse(b.Request, replication.Outbid)
 		default:
 			a.Refuse(b.Request, a.whyShut(b.Key))
@@ -136,10 +144,10 @@ func (a *Admission) Heard() {
 	}
 }
 
-func (a *Admission) screenAgain(b *beaten, freshAt time.Duration) {
+func (a *Admission) screenAgain(b *beaten, proved bool) {
 	a.countBeaten(&b.Offer, -1)
 	b.Key = a.place(&b.Offer)
-	if freshAt >= b.needs && a.isBeaten(&b.Offer) && a.config.Gossip.Standing(b.Key) < tips.Unvouched {
+	if proved && a.isBeaten(&b.Offer) && a.config.Gossip.Standing(b.Key) < tips.Unvouched {
 		a.refuseUnread(b.Offer, b.arrived, replication.Outbid) // even if the auction has closed meanwhile
 	} else {
 		a.take(b.Offer, b.arrived)

@@ -168,3 +168,5 @@ func (*relay) Futile(auction.Hash) bool { return false }
 func (*relay) Stalled(auction.Key) bool { return false }
 
 func (*relay) Pledge(replication.Upload, placement.Placement) {}
+
+func (*relay) Outechoed(auction.Key, auction.Rank) bool { return false }

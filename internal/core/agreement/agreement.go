@@ -152,6 +152,17 @@ func (w *Words) InEveryQuorum(bid *auction.Bid, moment message.Milli) bool {
 	return !w.isQuorum(^echoing)
 }
 
+// KnownToEveryQuorum reports whether every quorum has a voter that has echoed some bid of a kind.
+func (w *Words) KnownToEveryQuorum(key auction.Key, kind func(*auction.Bid) bool) bool {
+	var voters Voters
+	for _, e := range w.of(key) {
+		if e.bid != nil && e.voters&^voters != 0 && kind(e.bid) {
+			voters |= e.voters
+		}
+	}
+	return w.blocks(voters)
+}
+
 // PassedBySomeRegion reports whether most of some region's voters are known to echo less than a bid at a moment.
 func (w *Words) PassedBySomeRegion(bid *auction.Bid, moment message.Milli) bool {
 	lower := w.reaching(moment) &^ w.matching(bid, moment)

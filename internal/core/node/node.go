@@ -185,6 +185,7 @@ func (n *Node) handle(from host.Route, m message.Message) {
 		n.gossip.OnReorg(m)
 	case *message.Said:
 		n.gossip.OnSaid(m)
+		n.admission.Heard()
 		n.headers.Update()
 	case *message.Raised:
 		n.gossip.OnRaised(from, m)
