@@ -33,7 +33,8 @@ A rule that votes in the second run votes for a second block in the first. So at
 
 - One more save of `voter.json` in each slot, 1.5 s before it. A disk that took longer over its last save starts earlier by twice that.
 - If most disks stall before that save, the slot's headers are refused. v0.7.0 sold the bids that were already saved. A header that was served before such a stall waits for the disks.
-- A voter that has lost its disk gives no vote for the blocks of the slots that were open, where it used to after 1 s. If no quorum is left without it, headers are refused.
+- A voter that has lost its disk gives no vote for the blocks of the slots that were open, where it used to after 1 s. If no quorum is left without it, headers are refused, as in seed 750000000095 with three wipes in one slot.
+  The simulator's checks of availability and delivery now leave such a voter out for those slots. Voters could instead say in their votes who has lost a disk, so that its old vote is dropped. That was not built.
 - Slow links and stalled disks together still lose the block.
 - All of it needs level 9. At level 8 votes are as in v0.7.0.
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/membership"
 )
 
 // The checks in this file hold only under conditions, which docs/dev/conditions.md states in words.
@@ -36,7 +37,17 @@ func (w *world) side(of *relay, since time.Duration) group {
 
 // voting returns the voters that are now taking part in a slot.
 func (w *world) voting(slot auction.Slot) group {
-	return only(w.list(func(r *relay) bool { return r.up() && r.process.vouchesFrom <= slot && slot <= r.disk.slot })...)
+	return only(w.list(func(r *relay) bool {
+		return r.up() && r.process.vouchesFrom <= slot && slot <= r.disk.slot && !r.sitsOut(slot)
+	})...)
+}
+
+// sitsOut reports whether a voter has got back its vote for a slot's bids, but not for its signed block, since its disk
+// may have lost such a vote. That never goes for a slot that was announced after it began to vouch.
+func (r *relay) sitsOut(slot auction.Slot) bool {
+	w := r.world
+	lost := slices.ContainsFunc(r.disk.rosters, func(record membership.Record) bool { return slot < record.Recovery.ClaimsFrom })
+	return lost && slot <= w.slotOnSale(r.process.vouchingSince+w.chaos.furthestAhead)+1
 }
 
 // expectDelivery demands the payload in a second, if the promise applies until then.
@@ -120,8 +131,10 @@ func (w *world) checkAvailable(p *process, key auction.Key, refusal *auction.Ref
 	if !w.isQuorum(steady) {
 		return
 	}
-	writes := func(r *relay) bool { return steady(r) && r.disk.stuckUntil <= askedAt-staleLimit }
-	if strings.Contains(refusal.Detail, "too few voters can write") && w.excuses("a header, as voters' disks were stuck", !w.isQuorum(writes)) {
+	writes := func(r *relay) bool {
+		return steady(r) && r.disk.stuckUntil <= askedAt-staleLimit && !r.sitsOut(key.Slot)
+	}
+	if strings.Contains(refusal.Detail, "too few voters can write") && w.excuses("a header, as voters' disks were stuck or lost", !w.isQuorum(writes)) {
 		return
 	}
 	if strings.Contains(refusal.Detail, "beacon nodes disagree") && w.excuses("a header, as a higher bid was acknowledged on other attributes", slices.ContainsFunc(w.rivals(key), w.hasNoTrueAnswer)) {
