@@ -17,3 +17,6 @@ Before Gloas voters now ask their nodes for the slot's block too. A node's bare 
 
 **Changed tests.** Three stories of liens sent a second block before the first had left, and needed the first to win. Two now keep the blocks apart for longer, and the third gets its stale votes from one block that two keys pledged. Each still catches its mutant.
 `TestABidThatNeverExistedIsUnknown` sends one block twice, and two end-to-end tests that signed two blocks for a slot now expect `equivocation` there, and go on in the next slot.
+
+**A gap, found by a tester of the fix.** Before Gloas a voter looked only in slots whose bids it knew. After every voter had rebooted none looked, and the second block got its payload. A voter now also looks in a slot that it has forgotten, and any relay does once a node speaks of a rival.
+`TestAVoterThatHasForgottenTheAuctionStillLooksForTheSlotsBlock` and `TestAFollowerLooksForTheRivalThatItsNodeSpeaksOf` show both.

@@ -11,6 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/delivery/env"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery/release"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
@@ -140,4 +141,28 @@ func TestAReplacedRosterLeavesItsSuccessorsBlocksAlone(t *testing.T) {
 	require.Zero(t, b.Tasks())
 	b.runFor(slotDuration)
 	require.Empty(t, b.effects)
+}
+
+type rebootedNode struct{ soundNode }
+
+func (rebootedNode) Vouches(auction.Slot) bool { return false }
+
+func TestAVoterThatHasForgottenTheAuctionStillLooksForTheSlotsBlock(t *testing.T) {
+	for _, b := range []*bench{newBench(), newGloasBench(0)} {
+		b.Node = rebootedNode{}
+		b.asVoter().step(b.Tick)
+		b.runFor(release.LookEvery)
+		require.Equal(t, key.Slot, emitted[Look](b)[0].Slot)
+	}
+}
+
+func TestAFollowerLooksForTheRivalThatItsNodeSpeaksOf(t *testing.T) {
+	b := newBench()
+	b.Level = level.Facts
+	b.step(func() { b.Window.Ensure(key) })
+	job := b.claimAndFetch(bidOf(1))
+	require.Empty(t, emitted[Look](b))
+	job.Accused = true
+	b.step(func() { b.Published(job, auction.Rejected, "") })
+	require.NotEmpty(t, emitted[Look](b))
 }

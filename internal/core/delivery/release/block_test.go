@@ -31,6 +31,8 @@ func (connected) Inherited(auction.Slot) bool { return false }
 
 func (connected) HandedOver(auction.Slot) bool { return false }
 
+func (connected) Vouches(auction.Slot) bool { return true }
+
 // bench is one voter's Releaser as its slot starts. Package delivery tests the parts together.
 type bench struct {
 	*Releaser

@@ -126,20 +126,33 @@ func (d *Releaser) followed(b *block, refusal *auction.Refusal) {
 	}
 }
 
-// seeksRival reports whether a voter should know, before Gloas, of a block that the proposer has published by other means.
+// seeksRival reports whether a relay should know, before Gloas, of a block that the proposer has published by other means.
+// A voter should wherever the slot may have had a bid, and any relay once a node has spoken of one.
 func (d *Releaser) seeksRival(slot auction.Slot) bool {
-	if !d.Self.Voter || d.HasEnvelope(slot) || !d.isOurs(slot) || d.NetworkTime >= d.UnsupportedBy(slot) || len(d.sightings.Edit(slot).blocks) > 0 {
+	if d.HasEnvelope(slot) || !d.isOurs(slot) || d.NetworkTime >= d.UnsupportedBy(slot) || len(d.sightings.Edit(slot).blocks) > 0 {
 		return false
 	}
-	return slices.ContainsFunc(d.Window.InSlot(slot), func(a *window.Auction) bool {
-		return a.IsOpen() && len(a.Records) > 0 && !d.claims.ClaimOf(env.Turn{Slot: slot, Proposer: a.Opening.Proposer}).Published
-	})
+	unpublished := func(t env.Turn) bool { return !d.claims.ClaimOf(t).Published }
+	if slices.ContainsFunc(d.blocks, func(b *block) bool { return b.Key.Slot == slot && b.accusedIn != nil && unpublished(b.Turn()) }) {
+		return true
+	}
+	auctions := d.Window.InSlot(slot)
+	return d.Self.Voter && (!d.Node.Vouches(slot) || slices.ContainsFunc(auctions, func(a *window.Auction) bool {
+		return a.IsOpen() && len(a.Records) > 0 && unpublished(env.Turn{Slot: slot, Proposer: a.Opening.Proposer})
+	}))
 }
 
 // watch asks about each slot that awaits its envelope, may have a rival, or has a block that is spare or awaits support.
 func (d *Releaser) watch() {
-	due := d.Now >= d.nextLook
+	due, slots := d.Now >= d.nextLook, make([]auction.Slot, 0, 4)
 	for slot := d.Window.Oldest(); slot <= d.Window.Newest(); slot++ {
+		slots = append(slots, slot)
+	}
+	// After a reboot no auction may be known of the slot in progress.
+	if now := d.SlotOnSale(d.NetworkTime); d.Self.Voter && now > d.Window.Newest()+1 && !d.Node.Vouches(now-1) {
+		slots = append(slots, now-1)
+	}
+	for _, slot := range slots {
 		support := d.wantsVotes(slot)
 		if !support && !d.owesEnvelope(slot) && !d.hasSpare(slot) && !d.seeksRival(slot) || !d.Due(d.Now+d.UntilStart(slot)) {
 			continue
