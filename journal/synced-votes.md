@@ -22,7 +22,10 @@ A block wins with a quorum of synced votes, or with a quorum of votes of any kin
 A first draft let old synced votes and new unsynced ones make a quorum together. It fails: two regions sync their votes and are restored, a third votes unsynced and reboots, and the first two then vouch that nothing was decided.
 `TestOldVotesAndUnsyncedOnesMakeNoQuorum` plays that. A lien's vote lasts longer too, so a lien now goes to a quorum for 6.3 s after a refill, and not for 1.05 s.
 
-A snapshot that is restored unmarked is outside the promises, and now has less slack. To keep most of it, a voter goes by its disk alone only once it has heard every voter, or if its run began before the slot.
+A snapshot that is restored unmarked is outside the promises, and now has less slack. To keep most of it, a voter goes by its disk alone only once it has heard every voter, or if its run began before the slot, or if a whole quorum has forgotten the slot.
+So a block is still lost if a voter is silent, only part of a bare quorum has rebooted, and that part comes back after the slot has begun.
+
+A tester then released two blocks, by restarting voters twice with no `sales/`. The first run made a blank file, and had yet to save `ClaimsFrom`. The loss is now written beside the file before anything can repair it (`TestALossOutlastsTheFilesRepairUntilTheVoterHasMovedOn`).
 
 ## What is left of K16, and why
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/membership"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/ops/config"
@@ -66,9 +67,13 @@ func (r *Relay) openEpochs(chain beacon.Position) (epochs *membership.Epochs, in
 		Key: r.setup.Self.PeerKey, Installed: r.rosterFile.Load().File(), Read: directory.Read, Offers: r.setup.Relay.Offers(),
 		Saved: found.Records, Checkpoint: found.Checkpoint, Filling: r.tables.Filling, Forgot: r.tables.Forgot,
 	}
-	var whole bool
-	c.Node.Sales, whole = r.sales().Load()
-	c.Node.SalesLost = !whole
+	var recorded []auction.Slot
+	for _, record := range found.Records {
+		recorded = append(recorded, record.Recovery.Slot)
+	}
+	if c.Node.Sales, c.Node.SalesLost, err = r.sales().Recall(recorded); err != nil {
+		return nil, false, errors.Join(err, dir.Close())
+	}
 	if chain.Current > 0 { // or else the chain may not have begun
 		c.Node.ChainSlot = chain.Current + 1
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // From level.Facts on, a vote for a signed block goes by the disk as well as the floor.
@@ -37,12 +38,14 @@ func (r *Recovery) MayClaim(slot auction.Slot) bool {
 }
 
 // hasSyncedAll reports whether the disk has every vote that an earlier run gave in a slot. Peers must have had the chance to show
-// that it is a snapshot. Without all of them, the run must also be older than the slot, before which few blocks are signed.
+// that it is a snapshot. Without all of them, the run must also be older than the slot, before which few blocks are signed,
+// or a whole quorum must have forgotten the slot, which one snapshot cannot bring about.
 func (r *Recovery) hasSyncedAll(slot auction.Slot) bool {
 	oldest, _ := r.node.Slots()
 	sound := r.found.Witness && r.record.Witness && r.probe.over
 	older := r.host.NetworkTime-r.host.SlotStart(slot) < r.host.Now-r.startedAt
-	return sound && slot > r.found.Hasty && max(oldest, r.found.Slot) <= slot && slot <= r.saved.Slot && (older || len(r.silent()) == 0)
+	forgot := func(voter roster.RelayID) bool { return voter == r.host.Self.ID || r.vouched[voter] > slot }
+	return sound && slot > r.found.Hasty && max(oldest, r.found.Slot) <= slot && slot <= r.saved.Slot && (older || len(r.silent()) == 0 || r.host.Roster.IsQuorum(forgot))
 }
 
 // MayHasten reports whether a vote for a signed block may go out before it is synced.

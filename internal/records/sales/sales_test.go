@@ -90,3 +90,18 @@ func TestAFileThatMayHaveLostASaleIsNotWhole(t *testing.T) {
 	require.NoError(t, os.WriteFile(folder.path(), cells, 0o600))
 	require.False(t, isWhole(), "a cell is damaged")
 }
+
+func TestALossOutlastsTheFilesRepairUntilTheVoterHasMovedOn(t *testing.T) {
+	folder := Folder(t.TempDir())
+	isLost := func(recorded auction.Slot) bool {
+		_, lost, err := folder.Recall([]auction.Slot{recorded})
+		require.NoError(t, err)
+		return lost
+	}
+	require.False(t, isLost(0), "it has never voted")
+	require.True(t, isLost(7))
+	require.NoError(t, folder.Prepare())
+	require.True(t, isLost(7))
+	require.False(t, isLost(8))
+	require.Empty(t, folder.All())
+}
