@@ -20,3 +20,4 @@ Before Gloas voters now ask their nodes for the slot's block too. A node's bare 
 
 **A gap, found by a tester of the fix.** Before Gloas a voter looked only in slots whose bids it knew. After every voter had rebooted none looked, and the second block got its payload. A voter now also looks in a slot that it has forgotten, and any relay does once a node speaks of a rival.
 `TestAVoterThatHasForgottenTheAuctionStillLooksForTheSlotsBlock` and `TestAFollowerLooksForTheRivalThatItsNodeSpeaksOf` show both.
+The same tester found that a Gloas block which waited for its slot was known only to its relay. Voters now hear of it at once (`TestVotersHearOfAGloasBlockThatWaitsForItsSlot`).

@@ -13,12 +13,12 @@ import (
 // In every fork, a proposer that is known to have signed two gets a payload only for one that has support.
 
 // contest compares a new block with the turn's others. A Gloas block is remembered only once it is held or given up,
-// since one that a quorum's nodes reject can never win.
+// since one that a quorum's nodes reject can never win. One that must wait for its slot cannot wait for that.
 func (d *Releaser) contest(signed *env.SignedBlock, rivalInHand bool) {
 	switch t := signed.Turn(); {
 	case rivalInHand:
 		d.claims.Contest(t)
-	case d.HasEnvelope(t.Slot):
+	case d.HasEnvelope(t.Slot) && d.UntilStart(t.Slot) < LookEvery:
 		d.claims.Compare(t, signed.Root)
 	default:
 		d.claims.NoteSigned(t, signed.Root, true)
