@@ -18,3 +18,5 @@
 **Cost.** The first unsellable bid of an auction still delays lower ones, by up to 250 ms in queues and 650 ms at a simulator. Once a second opinion is 250 ms late, more losing bids are uploaded.
 
 **Tests.** `TestStakeThatGetsNoSecondOpinionKeepsNoBidOut`, the seeds from 10,000,000,000 with the check `best-sold`, and three mutants.
+
+**A narrowed check.** The simulator's new check of refusals judges only a builder's latest replaceable bids. Its first form failed seed 10000000012, where a bid that had been replaced got `overloaded`. A second reader called that plausible, but weaker.
