@@ -19,7 +19,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/ops/status"
 )
 
-func TestARelayThatMissedAForkSavesNoBidOfTheOldOne(t *testing.T) {
+// startWithTokyoUnawareOfHeze also returns the schedule that its node keeps. Heze begins in slot 6.
+func startWithTokyoUnawareOfHeze(t *testing.T) (*network, *eth.Schedule) {
+	t.Helper()
 	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s", "chain.slots_per_epoch=2", "chain.heze_epoch=3")
 	unaware := &eth.Schedule{Forks: maps.Clone(n.eth.Forks)}
 	delete(unaware.Forks, eth.Heze)
@@ -29,6 +31,11 @@ func TestARelayThatMissedAForkSavesNoBidOfTheOldOne(t *testing.T) {
 	n.Plan.Foretell(nil)
 
 	n.laterFork = eth.Heze.String()
+	return n, unaware
+}
+
+func TestARelayThatMissedAForkSavesNoBidOfTheOldOne(t *testing.T) {
+	n, unaware := startWithTokyoUnawareOfHeze(t)
 	slot := n.Plan.Slot(7)
 	parent := slot.Final()
 	sleepUntil(parent.Announced.Add(settleTime))
@@ -62,15 +69,7 @@ func (n *network) submitUnlabelled(t *testing.T, relay int, s ethtest.Submission
 }
 
 func TestARelayThatMissedAForkSendsItsClientsElsewhere(t *testing.T) {
-	n := startNetwork(t, "chain.fork=gloas", "chain.slot_length=6s", "chain.slots_per_epoch=2", "chain.heze_epoch=3")
-	unaware := &eth.Schedule{Forks: maps.Clone(n.eth.Forks)}
-	delete(unaware.Forks, eth.Heze)
-	n.Plan.Foretell(unaware)
-	n.awaitHezeAt(t, 6, false)
-	n.Feed(tokyo).MissUpgrades()
-	n.Plan.Foretell(nil)
-
-	n.laterFork = eth.Heze.String()
+	n, _ := startWithTokyoUnawareOfHeze(t)
 	parent := n.Plan.Slot(7).Final()
 	sleepUntil(parent.Announced.Add(settleTime))
 	n.call(t, tokyo, bidsPath, sszType, n.submission(parent, 100*gwei).SSZ()).requireRefusal(t, auction.Unavailable)
