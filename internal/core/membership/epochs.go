@@ -18,6 +18,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/delivery/claims"
 	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership/handover"
 	"github.com/tollgate-relay/tollgate/internal/core/membership/seats"
@@ -169,6 +170,10 @@ func New(config Config, now node.Time) (*Epochs, error) {
 	}
 	l.config.Offers, l.levelOnDisk, l.risen = cmp.Or(config.Offers, level.Supported()), LevelOn(config.Saved), level.Oldest
 	l.config.Node.Marks = recovery.NewMarks()
+	if len(config.Saved) > 0 { // the rest would stay in memory for the whole run
+		oldest := slices.MinFunc(config.Saved, func(a, b Record) int { return cmp.Compare(a.Recovery.Slot, b.Recovery.Slot) })
+		l.config.Node.Sales = claims.Reloadable(config.Node.Sales, oldest.Recovery.Slot)
+	}
 	for _, record := range config.Saved {
 		if err := l.load(record); err != nil {
 			return nil, err

@@ -3,6 +3,7 @@
 package sim
 
 func init() {
+	stories["a snapshot expires"] = "TestARelayThatWakesFromAPauseServesNothingFromItsOldSnapshot"
 	stories["a minority's clocks set no time"] = "TestTwoWrongClocksDoNotBearEachOtherOut"
 	stories["silence does not mend a clock"] = "TestARelayThatHearsNobodyDoesNotGoBackToItsWrongClock"
 	stories["a detour shows a wrong clock"] = "TestARelayThatStartsWithOnlyDetoursLearnsThatItsClockIsWrong"

@@ -46,12 +46,20 @@ type owedVote struct {
 	claim *message.Claim
 }
 
-// Reload takes back the votes that earlier runs synced in the last slots that they can have voted in.
-func (d *Book) Reload(sales []KeptSale, newest auction.Slot) {
+// Reloadable returns the votes that earlier runs synced in the last slots that they can have voted in.
+func Reloadable(sales []KeptSale, newest auction.Slot) (votes []KeptSale) {
 	for _, s := range sales {
 		if s.Key.Slot+reloadedSlots > newest && s.Proposer != (auction.PublicKey{}) {
-			d.MergeClaim(message.Claimed{Slot: s.Key.Slot, Proposer: s.Proposer, Roots: []auction.Hash{s.Root}})
+			votes = append(votes, s)
 		}
+	}
+	return votes
+}
+
+// Reload takes those back.
+func (d *Book) Reload(sales []KeptSale, newest auction.Slot) {
+	for _, s := range Reloadable(sales, newest) {
+		d.MergeClaim(message.Claimed{Slot: s.Key.Slot, Proposer: s.Proposer, Roots: []auction.Hash{s.Root}})
 	}
 }
 
