@@ -17,7 +17,7 @@ type batchName struct{ origin, number uint64 }
 type batches struct {
 	// runs are in order, and never change, since pulls share them.
 	runs []message.Run
-	cuts map[batchName]*heldBatch
+	cuts map[batchName]heldBatch
 }
 
 type heldBatch struct {
@@ -35,9 +35,9 @@ func (p *Parent) AddBatch(batch message.Batch) (isNew bool) {
 	if _, held := b.cuts[name]; held {
 		return false
 	} else if b.cuts == nil {
-		b.cuts = map[batchName]*heldBatch{}
+		b.cuts = map[batchName]heldBatch{}
 	}
-	b.cuts[name] = &heldBatch{cuts: batch.Cuts}
+	b.cuts[name] = heldBatch{cuts: batch.Cuts}
 	run := message.Run{Origin: batch.Origin, First: batch.Number, Last: batch.Number}
 	from, _ := slices.BinarySearchFunc(b.runs, run, func(a, b message.Run) int {
 		return cmp.Or(cmp.Compare(a.Origin, b.Origin), cmp.Compare(a.First, b.First))
@@ -67,22 +67,23 @@ func (p *Parent) BatchesBeyond(theirs []message.Run, horizon time.Duration) (mis
 				number = theirs[0].Last
 				continue
 			}
-			held := p.batches.cuts[batchName{run.Origin, number}]
-			p.sweep(held, horizon)
-			missing = append(missing, message.Batch{Origin: run.Origin, Number: number, Cuts: held.cuts})
+			missing = append(missing, message.Batch{Origin: run.Origin, Number: number, Cuts: p.swept(batchName{run.Origin, number}, horizon)})
 		}
 	}
 	return missing
 }
 
-func (p *Parent) sweep(b *heldBatch, horizon time.Duration) {
+func (p *Parent) swept(name batchName, horizon time.Duration) []message.Cut {
+	b := p.batches.cuts[name]
 	if horizon < b.nextSweep {
-		return
+		return b.cuts
 	}
 	b.nextSweep = horizon + batchSweep
 	if isSpent := func(cut message.Cut) bool { return p.isSpent(cut, horizon) }; slices.ContainsFunc(b.cuts, isSpent) {
 		b.cuts = slices.DeleteFunc(slices.Clone(b.cuts), isSpent)
 	}
+	p.batches.cuts[name] = b
+	return b.cuts
 }
 
 func (p *Parent) isSpent(cut message.Cut, horizon time.Duration) bool {

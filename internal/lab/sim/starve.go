@@ -6,12 +6,15 @@ import "time"
 const longestStall = 50 * ms
 
 // starve leaves a relay a few milliseconds of CPU at a time, in which its work takes time.
-func (w *world) starve(r *relay, span time.Duration) {
+func (w *world) starve(r *relay, span time.Duration) { w.stutter(r, 2, span) }
+
+// stutter is starve with a given share of a core. With none, work takes no time.
+func (w *world) stutter(r *relay, share int, span time.Duration) {
 	w.logf("FAULT starvation at %v, for %v", r, span)
 	starved := &trouble{}
 	w.inflict(span+2*longestStall, &w.chaos.delayed, nil, r)
 	w.degrade(span, starved, nil, r)
-	w.shareCore(r, 2, span)
+	w.shareCore(r, share, span)
 	w.ration(r, starved)
 }
 
