@@ -82,7 +82,7 @@ func TestHoldersFinishABidThoughCoresHaveLatelyBeenFull(t *testing.T) {
 	t.Parallel()
 	s, _ := nearSlot(t, 0, 100)
 	for _, r := range s.relays {
-		s.stutter(r, 2*time.Second)
+		s.stutter(r, 0, 2*time.Second)
 	}
 	s.runUntil(s.slotStart(4) - 1200*ms)
 	key := s.open(4)
