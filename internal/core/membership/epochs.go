@@ -17,8 +17,8 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery"
-	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/delivery/claims"
+	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/membership/handover"
 	"github.com/tollgate-relay/tollgate/internal/core/membership/seats"
