@@ -10,6 +10,10 @@
 
 A second tester broke the first version with two wrong clocks that were cut off together, and bore each other out. So a voter also keeps its time while it hears no quorum.
 
+A third broke that version as the cut healed, since a quorum may be the two wrong clocks and one more. So silent voters' last clocks now count against a leap, and detoured ones count whenever clocks differ. That rule has unit tests, and no mutant.
+
+**What is left.** One clock that is 70 ms fast, at a relay that has only detours, still released a payload 35 ms early. A detour's legs are uneven, which hides a clock as [a lopsided link does](../../docs/dev/conditions.md#when-links-hide-a-clock).
+
 | Option | Result |
 |---|---|
 | Also take replies that waited out a pause | Failed `TestAReplyThatWaitedOutAPauseDoesNotSetTheClock` |

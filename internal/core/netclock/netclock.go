@@ -49,6 +49,11 @@ func (s sample) margin() time.Duration { return s.roundTrip/2 + trustWithin }
 
 func (s sample) allows(offset time.Duration) bool { return (offset - s.offset).Abs() <= s.margin() }
 
+// isNear also allows what no link could show.
+func (s sample) isNear(offset time.Duration) bool {
+	return (offset - s.offset).Abs() <= s.margin()+tieBeyond
+}
+
 // Skew is how far a peer's wall clock is ahead of network time.
 type Skew struct {
 	Peer  roster.RelayID
@@ -73,7 +78,9 @@ type Clock struct {
 	// held is the last median that rested on samples.
 	held *reading
 	// samples are chosen from these two.
-	direct, rough  []sample
+	direct, rough []sample
+	// silent has each voter's last sample to expire.
+	silent         []sample
 	quorumAt       time.Duration
 	hasHeardQuorum bool
 }
@@ -173,12 +180,16 @@ func (c *Clock) Now(now, wall time.Duration) time.Duration {
 }
 
 func (c *Clock) revise(now, own time.Duration) {
-	c.choose(now)
+	c.choose(now, own)
 	if c.guide != nil && now-c.guide.heardAt > sampleLife {
 		c.guide = nil
 	}
 	if len(c.samples) > 0 {
-		c.held = &reading{c.estimate(own), now}
+		estimate := c.estimate(own)
+		if c.isOutvoted(estimate, own) {
+			estimate, c.expected = c.held.offset, &c.held.offset
+		}
+		c.held = &reading{estimate, now}
 	}
 	c.median, c.revisedAt, c.known = c.keptTime(now, own), now, true
 	c.doubt = message.TimeDoubt{}
@@ -191,8 +202,14 @@ func (c *Clock) revise(now, own time.Duration) {
 }
 
 // choose picks the samples that have a say.
-func (c *Clock) choose(now time.Duration) {
-	isOld := func(s sample) bool { return now-s.heardAt > sampleLife }
+func (c *Clock) choose(now, own time.Duration) {
+	isOld := func(s sample) bool {
+		old := now-s.heardAt > sampleLife
+		if old && c.voter {
+			c.silent = append(slices.DeleteFunc(c.silent, func(last sample) bool { return last.peer == s.peer }), s)
+		}
+		return old
+	}
 	c.direct, c.rough, c.samples = slices.DeleteFunc(c.direct, isOld), slices.DeleteFunc(c.rough, isOld), c.samples[:0]
 	// The few that a voter hears while it is cut off may share its wrong clock.
 	if c.voter && c.hasHeardQuorum && now-c.quorumAt > sampleLife/2 {
@@ -204,10 +221,33 @@ func (c *Clock) choose(now time.Duration) {
 			c.samples = append(c.samples, s)
 		}
 	}
-	// A follower needs one source, and a voter most of those that it hears.
-	if direct := len(c.direct); !c.voter && direct > 0 || 2*direct > len(c.samples) {
+	// A follower needs one source, and a voter most of those that it hears, or all if their clocks differ.
+	differ := slices.ContainsFunc(c.samples, func(s sample) bool { return !s.isNear(own) })
+	if direct := len(c.direct); !c.voter && direct > 0 || 2*direct > len(c.samples) && !differ {
 		c.samples = c.samples[:direct]
 	}
+}
+
+// isOutvoted reports whether an estimate is a leap that most voters would deny, counting the last clocks of those that are silent.
+// Some clock that is heard must still deny it, or a quorum could never mend clocks that were all wrong.
+func (c *Clock) isOutvoted(estimate, own time.Duration) bool {
+	if c.held == nil || len(c.silent) == 0 || (estimate-c.held.offset).Abs() <= maxDoubt {
+		return false
+	}
+	var denying, agreeing, silent int
+	for _, s := range append(slices.Clip(c.samples), sample{offset: own}) {
+		if s.isNear(estimate) {
+			agreeing++
+		} else if s.isNear(c.held.offset) {
+			denying++
+		}
+	}
+	for _, s := range c.silent {
+		if indexOf(c.samples, s.peer) < 0 && s.isNear(c.held.offset) && !s.isNear(estimate) {
+			silent++
+		}
+	}
+	return denying > 0 && silent > 0 && denying+silent > agreeing
 }
 
 // keptTime does not take silence for agreement: a clock that peers have shown to be wrong, or that has stepped since, stays unused.

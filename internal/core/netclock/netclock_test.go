@@ -251,3 +251,25 @@ func TestAClockThatDetoursHideIsDoubted(t *testing.T) {
 	assert.Equal(t, now+70*ms, c.Now(now, now+70*ms))
 	assert.Equal(t, 70*ms, c.Doubt().Earlier)
 }
+
+func TestTwoWrongClocksOfAQuorumDoNotOutvoteThoseThatAreAway(t *testing.T) {
+	const wrongBy = 3 * time.Second
+	c, later := hearing(true, wrongBy, 0, 0, 0), now+time.Minute
+	assert.Equal(t, now, c.Now(now, now+wrongBy))
+	c.Sample(0, later+wrongBy, later, later)
+	c.Sample(1, later, later, later)
+	assert.Equal(t, later, c.Now(later, later+wrongBy))
+
+	later += reviseEvery
+	c.Sample(1, later+wrongBy, later, later)
+	assert.Equal(t, later+wrongBy, c.Now(later, later+wrongBy), "or a quorum could never mend clocks that were all wrong")
+}
+
+func TestDetouredVotersHaveTheirSayWhenClocksDisagree(t *testing.T) {
+	const wrongBy = 5 * time.Second
+	c := hearing(true, wrongBy, wrongBy, 0, 0)
+	for peer := range roster.RelayID(2) {
+		c.SampleRoughly(4+peer, now-100*ms, now-200*ms, now)
+	}
+	assert.Equal(t, now, c.Now(now, now+wrongBy))
+}
