@@ -26,6 +26,10 @@ type Trial struct {
 	Loss float64
 	// Simulation is the longest that a block simulator takes.
 	Simulation time.Duration
+	// EvenRuns has every run take that long, as the devnet's mocks do.
+	EvenRuns bool
+	// Staked has every bid take stake, and so need a second opinion.
+	Staked bool
 	// Outages has each region in turn die in the middle of a burst. Its relays, and the bids that they alone had, are not measured.
 	Outages bool
 	// AccessLists gives each bid one, as from Gloas on.
@@ -63,7 +67,7 @@ type Figures struct {
 
 // Run plays the trial.
 func (t Trial) Run() (Figures, error) {
-	s := shape{slotDuration: 12 * time.Second, linkPercent: 100, drift: usualDrift, farLoss: t.Loss, simulation: t.Simulation, costs: smallMachines}
+	s := shape{slotDuration: 12 * time.Second, linkPercent: 100, drift: usualDrift, farLoss: t.Loss, simulation: t.Simulation, evenRuns: t.EvenRuns, costs: smallMachines}
 	if t.AccessLists {
 		s.gloasFrom = 1
 		s.lists = accessList{bytes: t.Traffic.AccessListBytes, inOrder: t.Traffic.Pool.Exists()}
@@ -201,7 +205,7 @@ func (m *meter) tallySent(sign int) {
 
 func (m *meter) bid(key auction.Key, planned traffic.Bid) {
 	b := m.newBid(key, planned.Value.Big().Uint64(), honestBuilders+hostileBuilders+planned.Builder)
-	b.wholeBody, b.transactions = planned.Encoding != "", planned.Txs
+	b.wholeBody, b.transactions, b.staked = planned.Encoding != "", planned.Txs, m.trial.Staked
 	for _, blob := range planned.Blobs {
 		b.blobs = append(b.blobs, blobOf(key.Slot, blob).Name)
 	}

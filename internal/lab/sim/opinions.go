@@ -33,13 +33,20 @@ func (p *process) opine(b *bid) {
 	p.step(node.Simulated{Bid: &b.Bid, Verdict: verdict})
 }
 
+// askSecond does as a relay does: as the run starts if the bid has been launched, and otherwise once it has passed.
+func (u *upload) askSecond(now bool) {
+	if now && u.bid.staked {
+		u.step(node.Simulating{Bid: &u.bid.Bid})
+	}
+}
+
 // giveOpinion does as a relay does: it waits for its copy, and takes no turn.
 func (p *process) giveOpinion(job opinions.Simulate, by time.Duration) {
 	w := p.world
 	switch b := p.payload(job.Bid.Ref()); {
 	case b != nil:
 		w.count("simulated: a second opinion")
-		w.after(w.simulationTime(), func() { p.run(func() { p.opine(b) }) })
+		p.occupySimulator(w.simulationTime(), 1, func() { p.opine(b) })
 	case w.now < by:
 		w.after(3*ms, func() { p.run(func() { p.giveOpinion(job, by) }) })
 	default:

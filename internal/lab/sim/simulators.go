@@ -37,6 +37,7 @@ type ticket struct {
 func (u *upload) simulate(takes time.Duration, judged func(), dropped func(*auction.Refusal)) {
 	w, s := u.world, &u.world.simulators[u.Region]
 	if w.simulation == 0 {
+		u.askSecond(u.job.Launched)
 		w.after(takes, judged)
 		return
 	}
@@ -91,14 +92,20 @@ func (t *ticket) begin() {
 	case hangs:
 		verdict, load = turns.Verdict{}, 0
 	}
-	s := t.simulator
+	t.askSecond(t.job.Launched)
+	t.occupySimulator(t.takes, load, func() {
+		t.leave(verdict)
+		t.judged()
+	})
+}
+
+// occupySimulator runs a block, which is slower if the region's simulator has more than it carries.
+func (p *process) occupySimulator(takes time.Duration, load int, done func()) {
+	s := &p.world.simulators[p.Region]
 	s.running += load
-	t.world.after(t.takes*time.Duration(max(s.running*load, simulatorCarries))/simulatorCarries, func() {
+	p.world.after(takes*time.Duration(max(s.running*load, simulatorCarries))/simulatorCarries, func() {
 		s.running -= load
-		t.run(func() {
-			t.leave(verdict)
-			t.judged()
-		})
+		p.run(done)
 	})
 }
 

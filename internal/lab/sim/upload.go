@@ -185,12 +185,10 @@ func (u *upload) check() {
 				u.proved()
 			}
 		}
-		if b.staked {
-			u.step(node.Simulating{Bid: &b.Bid})
-		}
 		u.simulate(simulation, func() {
 			if b.staked {
 				u.opine(b)
+				u.askSecond(!u.job.Launched && b.passedBy.Has(u.Region))
 			}
 			if u.proved = func() { u.end(valid) }; u.unproven == 0 {
 				u.proved()

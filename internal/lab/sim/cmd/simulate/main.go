@@ -98,11 +98,11 @@ func (c *replayCmd) Run() error {
 
 type kestrelCmd struct {
 	Scenario   string        `default:"kestrel" help:"The scenario whose traffic is played."`
-	Set        []string      `sep:"none" placeholder:"KEY=VALUE" help:"Override a key of its traffic."`
+	Set        []string      `sep:"none" placeholder:"KEY=VALUE" help:"Override a key of its traffic, its stake or its simulators' delay."`
 	Relays     []int         `default:"40" help:"Sizes of network to measure, in multiples of 5."`
 	Slots      int           `default:"8" help:"Slots to measure."`
 	Skip       uint64        `help:"Slots of the traffic to leave out first."`
-	Simulation time.Duration `help:"The longest that a block simulator takes."`
+	Simulation time.Duration `help:"The longest that a block simulator takes. By default each run takes the scenario's relay.simulator_delay."`
 	Outages    bool          `help:"Have each region in turn die in the middle of a burst."`
 	Fast       bool          `help:"Model relays that share one large machine, and not small machines of their own."`
 	Tenants    bool          `help:"Have other tenants stall the machines, a tenth of them for 30 to 65% of the time."`
@@ -127,6 +127,9 @@ func (c *kestrelCmd) Run() error {
 		}
 		trial := sim.Trial{Traffic: s.Traffic, RelaysPerRegion: relays / regions, Slots: max(c.Slots, 1), Loss: s.Network.Loss, Simulation: c.Simulation, Outages: c.Outages, Seed: c.Seed}
 		trial.AccessLists, trial.Fast, trial.Tenants, trial.Skip = s.Chain.HasGloas(), c.Fast, c.Tenants, auction.Slot(c.Skip)
+		if trial.Staked = s.Chain.HasStake(); c.Simulation == 0 {
+			trial.Simulation, trial.EvenRuns = s.Relay.SimulatorDelay.Duration, true
+		}
 		trial.Shortage = sim.Shortage{Mbit: c.Mbit, CoreShare: c.CoreShare, Sync: c.Sync, VolumeMB: c.VolumeMB}
 		f, err := trial.Run()
 		if err != nil {
