@@ -24,6 +24,7 @@ type reading struct {
 	At                                      history.Time
 	Computing, Stolen, AwaitingCore, OnDisk float64
 	Written, Sent                           float64
+	InKernel, Packets, Dropped              float64
 }
 
 func sample(out io.Writer) error {
@@ -43,14 +44,15 @@ func sample(out io.Writer) error {
 		cpu, cores := stat.CPUTotal, float64(len(stat.CPU))
 		r := reading{
 			At: history.Now(), Computing: (cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ) / cores, Stolen: cpu.Steal / cores,
-			AwaitingCore: float64(pressure.Some.Total) / 1e6,
+			AwaitingCore: float64(pressure.Some.Total) / 1e6, InKernel: (cpu.System + cpu.IRQ + cpu.SoftIRQ) / cores,
 		}
 		// The busiest of each, since one device may be built on another.
 		for _, disk := range devices {
 			r.OnDisk, r.Written = max(r.OnDisk, float64(disk.IOsTotalTicks)/1e3), max(r.Written, float64(disk.WriteSectors)*512)
 		}
 		for _, device := range interfaces {
-			r.Sent = max(r.Sent, float64(device.TxBytes))
+			r.Sent, r.Packets = max(r.Sent, float64(device.TxBytes)), max(r.Packets, float64(device.TxPackets+device.RxPackets))
+			r.Dropped += float64(device.TxDropped + device.RxDropped)
 		}
 		if err := json.NewEncoder(out).Encode(r); err != nil {
 			return err
@@ -105,10 +107,13 @@ func printUse(x *evidence.Index, paths []string) error {
 		fmt.Printf("| %s | %.0f | %.0f | %.0f, %s |\n", name, at(rates, .5), at(rates, .9), at(rates, 1), most.name)
 	}
 	line("Computing, % of the cores", func(r reading) float64 { return 100 * r.Computing })
+	line("In the kernel, % of the cores", func(r reading) float64 { return 100 * r.InKernel })
 	line("Taken by other tenants, %", func(r reading) float64 { return 100 * r.Stolen })
 	line("A thread waits for a core, % of the time", func(r reading) float64 { return 100 * r.AwaitingCore })
 	line("The disk is busy, % of the time", func(r reading) float64 { return 100 * r.OnDisk })
 	line("Written, MB/s", func(r reading) float64 { return r.Written / 1e6 })
 	line("Sent, Mbit/s", func(r reading) float64 { return r.Sent * 8 / 1e6 })
+	line("Packets in and out, thousands a second", func(r reading) float64 { return r.Packets / 1e3 })
+	line("Packets that interfaces dropped, a second", func(r reading) float64 { return r.Dropped })
 	return nil
 }
