@@ -8,6 +8,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -180,14 +181,15 @@ func (g *Gossip) describeStep(step register.Step) message.Stored {
 	}
 	record := g.window.Record(step.Bid.StepID())
 	host.Assert(record != nil && record.Stored, "a register has only bids that most regions hold")
-	return message.Stored{Bid: *step.Bid, VisibleAt: step.VisibleAt, Holders: slices.Clip(record.Holders)}
+	return message.Stored{Bid: *step.Bid, VisibleAt: step.VisibleAt, Holders: slices.Clip(record.Holders), Durable: record.Durable && g.host.Level >= level.Facts}
 }
 
 // OnStored merges a step that a peer has sent.
 func (g *Gossip) OnStored(m *message.Stored) {
 	if m.Bid.IsCut() {
 		g.mergeLooseCut(m)
-	} else {
+	} else if _, r := g.window.Learn(&m.Bid); r != nil {
+		r.Durable = r.Durable || m.Durable
 		g.Merge(&m.Bid, m.VisibleAt, m.Holders)
 	}
 }
