@@ -58,7 +58,7 @@ type Word struct {
 // WordOn finds the word on an auction. If there is none, it returns the zero Word.
 func WordOn(words []Word, key Key) Word {
 	for i := range words {
-		if words[i].Key == key {
+		if w := &words[i]; w.Key.SharesParent(&key) && w.Key.Attributes == key.Attributes {
 			return words[i]
 		}
 	}

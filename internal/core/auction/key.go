@@ -18,7 +18,20 @@ type Key struct {
 // trace or a proposer's request says of an auction.
 func (k Key) Bare() Key { return Key{Slot: k.Slot, Parent: k.Parent} }
 
+// SharesParent reports whether two keys are the same when bare. Most that differ do so in a word that is compared without a call.
+func (k *Key) SharesParent(other *Key) bool {
+	return k.Slot == other.Slot && [8]byte(k.Parent[:]) == [8]byte(other.Parent[:]) && k.Parent == other.Parent
+}
+
 // Compare orders keys by slot, then parent, then attributes.
 func (k Key) Compare(other Key) int {
-	return cmp.Or(cmp.Compare(k.Slot, other.Slot), k.Parent.Compare(other.Parent), k.Attributes.Compare(other.Attributes))
+	switch { // cmp.Or would compare all three, dozens of times for each message
+	case k.Slot != other.Slot:
+		return cmp.Compare(k.Slot, other.Slot)
+	case k.Parent != other.Parent:
+		return k.Parent.Compare(other.Parent)
+	case k.Attributes != other.Attributes:
+		return k.Attributes.Compare(other.Attributes)
+	}
+	return 0
 }

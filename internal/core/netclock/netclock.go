@@ -332,6 +332,9 @@ func (c *Clock) bearsOut(own time.Duration) bool {
 		return count
 	}
 	forOwn := support(own)
+	if forOwn == len(all) {
+		return true
+	}
 	// Support peaks where some range begins.
 	return 2*forOwn > len(all) && !slices.ContainsFunc(all, func(s sample) bool {
 		rival := s.offset - s.margin()

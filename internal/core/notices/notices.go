@@ -37,7 +37,8 @@ type Notice struct {
 }
 
 func (n Notice) hash() auction.Hash {
-	return sha256.Sum256(binary.BigEndian.AppendUint64(slices.Clip(n.Record), uint64(n.Slot)))
+	var room [512]byte
+	return sha256.Sum256(binary.BigEndian.AppendUint64(append(room[:0], n.Record...), uint64(n.Slot)))
 }
 
 // Heard is an effect: a notice must be obeyed before any later effect is carried out.

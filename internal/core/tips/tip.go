@@ -36,7 +36,12 @@ func (t *Tip) announces(key auction.Key) bool { return isLive(t.on(key)) }
 
 // onParent reports whether some word on a key's slot and parent meets a condition, whatever its attributes.
 func (t *Tip) onParent(key auction.Key, meets func(auction.Word) bool) bool {
-	return slices.ContainsFunc(t.Words, func(w auction.Word) bool { return w.Key.Bare() == key.Bare() && meets(w) })
+	for i := range t.Words {
+		if w := &t.Words[i]; w.Key.SharesParent(&key) && meets(*w) {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *Tip) announcedParent(key auction.Key) bool {

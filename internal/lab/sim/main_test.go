@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"testing"
@@ -13,8 +14,11 @@ func TestMain(m *testing.M) {
 		fmt.Println("-short skips the simulator")
 		return
 	}
-	debug.SetGCPercent(400) // runs make much garbage, and keep little
+	// Runs make much garbage, and keep little. Without the ballast a lone story would be collected hundreds of times.
+	debug.SetGCPercent(400)
+	ballast := make([]byte, 24<<20)
 	m.Run()
+	runtime.KeepAlive(ballast)
 }
 
 var parallelTests sync.Map

@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"cmp"
+	"flag"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +15,8 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/host"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
+
+var traced = flag.Bool("traced", false, "print all that happened in a story that fails")
 
 // A story is a scripted run on Kestrel's links, under the same checks as any other.
 type story struct {
@@ -60,11 +65,15 @@ func tellAfter(t *testing.T, shape shape, prepare func(*world), script func(stor
 	sideBySide(t)
 	for seed := range uint64(2) {
 		var trace strings.Builder
-		w := newWorld(shape, newDice(seed), Trace{Writer: &trace})
+		w := newWorld(shape, newDice(seed), traceIfAsked(&trace))
 		t.Cleanup(func() {
-			if t.Failed() {
-				t.Log(trace.String())
+			if !t.Failed() {
+				return
 			}
+			for _, v := range w.violations {
+				t.Logf("seed %d: %v", seed, v)
+			}
+			t.Log(cmp.Or(trace.String(), "add -traced to see all that happened"))
 		})
 		prepare(w)
 		w.startAll()
@@ -72,6 +81,13 @@ func tellAfter(t *testing.T, shape shape, prepare func(*world), script func(stor
 		script(story{w, t})
 		require.Empty(t, w.violations)
 	}
+}
+
+func traceIfAsked(to io.Writer) Trace {
+	if *traced {
+		return Trace{Writer: to}
+	}
+	return Trace{}
 }
 
 func in(regions ...roster.Region) group {
