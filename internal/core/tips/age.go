@@ -60,15 +60,15 @@ func (t *Table) HeardAt(voter roster.RelayID) time.Duration {
 // VouchedAt returns the last instant at which some connected node is known to have had an auction's parent on its chain.
 // The few that have it may be hung, so they do not count against a quorum that has another block in its place.
 func (t *Table) VouchedAt(key auction.Key) time.Duration {
-	if slices.Contains(t.left, key.Bare()) && t.quorum(func(tip *Tip) bool { return tip.isElsewhere(key) || tip.abandons(key) }) {
+	if slices.Contains(t.left, key.Bare()) && t.tallyOf(key).left {
 		return freshness.Never
 	}
 	if t.own.vouches(key) {
 		return always
 	}
-	at := freshness.Never
+	at, vouching := freshness.Never, t.tallyOf(key).vouching
 	for i := range t.tips {
-		if tip := &t.tips[i]; tip.Voter != t.self && tip.vouches(key) {
+		if vouching&(1<<i) != 0 {
 			at = max(at, t.asOf[i])
 		}
 	}

@@ -50,6 +50,8 @@ type Table struct {
 	tips    []Tip // in the order of roster.AllVoters
 	// asOf has, in the same order, an instant at which each voter had no later tip.
 	asOf []time.Duration
+	// tallies are of the auctions asked about since a tip last changed.
+	tallies []tally
 }
 
 // NewTable returns a table in which no parent is abandoned.
@@ -150,6 +152,7 @@ func (t *Table) reviseOwn(wall time.Duration, force bool) {
 
 func (t *Table) index() {
 	t.announced, t.doubted, t.left, t.apart = t.announced[:0], t.doubted[:0], t.left[:0], t.apart[:0]
+	t.tallies = t.tallies[:0]
 	var tried []rooted
 	note := func(words []auction.Word) {
 		tried = t.indexRoots(words, tried)
@@ -209,10 +212,10 @@ func (t *Table) quorum(meets func(*Tip) bool) bool {
 
 // Judge says how an auction's parent stands. One that nobody doubts is Live, whether or not anybody vouches for it.
 func (t *Table) Judge(key auction.Key, fresh Fresh) Standing {
-	if !slices.Contains(t.doubted, key.Bare()) || !t.any(func(tip *Tip) bool { return tip.doubts(key) }) {
+	if !slices.Contains(t.doubted, key.Bare()) || !t.tallyOf(key).doubted {
 		return Live
 	}
-	if t.heard.abandons(key) || t.quorum(func(tip *Tip) bool { return tip.abandons(key) }) {
+	if t.heard.abandons(key) || t.tallyOf(key).abandoned {
 		return Abandoned
 	}
 	// A voter that was not listening counts as having seen what another has, until its own node says otherwise.
@@ -266,7 +269,7 @@ func (t *Table) Revived(key auction.Key) bool {
 }
 
 // QuorumAnnounces reports whether a quorum's feeds have an auction live.
-func (t *Table) QuorumAnnounces(key auction.Key) bool { return t.quorum(t.announcing(key)) }
+func (t *Table) QuorumAnnounces(key auction.Key) bool { return t.tallyOf(key).announced }
 
 // quorumIsOn adds that they have announced its parent hash on no other root since.
 func (t *Table) quorumIsOn(key auction.Key) bool {

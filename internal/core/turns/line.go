@@ -103,6 +103,8 @@ type entry struct {
 	suspect, hung bool
 	// followed is set if it is replaceable, and its builder has since sent another such.
 	followed bool
+	// endingsSeen is how many of the line's have been searched for its verdict.
+	endingsSeen int
 }
 
 // bar is a valid bid that may yet be stored.
@@ -124,6 +126,7 @@ type Line struct {
 	now time.Duration
 	// open and ended are each oldest first.
 	open, ended []*entry
+	endings     int
 	bars        []bar
 	capacity    capacity
 	restsUntil  [lanes]time.Duration
@@ -259,6 +262,7 @@ func (l *Line) conclude(e *entry, verdict Verdict) {
 func (l *Line) end(e *entry, verdict Verdict) {
 	e.Progress, e.heardAt = Progress{Ended, verdict}, l.now
 	l.ended = append(l.ended[max(len(l.ended)+1-maxEnded, 0):], e)
+	l.endings++
 	l.Changes++
 }
 
@@ -278,8 +282,11 @@ func (l *Line) tidy() {
 		answers := func(twin *entry) bool { return twin.Verdict != Verdict{} && twin.Question == e.Question }
 		if e.Stage != Waiting {
 			continue
-		} else if at := slices.IndexFunc(l.ended, answers); at >= 0 {
-			l.end(e, l.ended[at].Verdict)
+		}
+		news := l.ended[max(len(l.ended)-(l.endings-e.endingsSeen), 0):]
+		e.endingsSeen = l.endings
+		if at := slices.IndexFunc(news, answers); at >= 0 {
+			l.end(e, news[at].Verdict)
 		}
 	}
 	l.open = slices.DeleteFunc(l.open, func(e *entry) bool { return e.Stage == Ended || l.now-e.heardAt > silence })

@@ -86,6 +86,8 @@ type Window struct {
 	auctions       []*Auction
 	parents        []*Parent
 	records        map[auction.Hash]*Record
+	// lastFound is only a guess at the next auction to be asked for.
+	lastFound int
 }
 
 // New returns an empty window, which calls moved whenever it has moved.
@@ -144,7 +146,11 @@ func (w *Window) search(key auction.Key) (at int, found bool) {
 
 // Find returns an auction, or nil.
 func (w *Window) Find(key auction.Key) *Auction {
+	if at := w.lastFound; at < len(w.auctions) && w.auctions[at].Key == key {
+		return w.auctions[at]
+	}
 	if at, found := w.search(key); found {
+		w.lastFound = at
 		return w.auctions[at]
 	}
 	return nil
