@@ -57,10 +57,7 @@ func NewView(r *roster.Roster, self roster.Member) *View {
 	return v
 }
 
-func (v *View) seat(voter roster.RelayID) (roster.Region, int) {
-	region := v.roster.RegionOf(voter)
-	return region, slices.Index(v.roster.Voters(region), voter)
-}
+func (v *View) seat(voter roster.RelayID) (roster.Region, int) { return v.roster.Seat(voter) }
 
 // Heard takes in the hints of a State.
 func (v *View) Heard(from roster.RelayID, state *message.State, now time.Duration) {

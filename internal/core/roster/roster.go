@@ -40,6 +40,8 @@ type Roster struct {
 type entry struct {
 	Member
 	listed bool
+	// seat is its place among its region's voters, counted from one.
+	seat uint8
 }
 
 // New checks that members fill regions 0 to n-1, each with an odd number of voters.
@@ -60,10 +62,11 @@ func New(members []Member) (*Roster, error) {
 		if _, taken := r.Member(m.ID); taken {
 			return nil, fmt.Errorf("two relays have the id %d", m.ID)
 		}
-		r.members = append(append(r.members, make([]entry, int(m.ID)-len(r.members))...), entry{m, true})
+		r.members = append(append(r.members, make([]entry, int(m.ID)-len(r.members))...), entry{Member: m, listed: true})
 		if m.Voter {
 			r.voters[m.Region] = append(r.voters[m.Region], m.ID)
 			r.allVoters = append(r.allVoters, m.ID)
+			r.members[m.ID].seat = uint8(len(r.voters[m.Region])) //nolint:gosec // too many are refused below
 		} else {
 			r.followers[m.Region] = append(r.followers[m.Region], m.ID)
 		}
@@ -92,6 +95,14 @@ func (r *Roster) Member(id RelayID) (Member, bool) {
 func (r *Roster) RegionOf(id RelayID) Region {
 	m, _ := r.Member(id)
 	return m.Region
+}
+
+// Seat returns a member's region, and its index in that region's Voters or else -1.
+func (r *Roster) Seat(id RelayID) (Region, int) {
+	if int(id) >= len(r.members) {
+		return 0, -1
+	}
+	return r.members[id].Region, int(r.members[id].seat) - 1
 }
 
 // Size counts the voters and followers.

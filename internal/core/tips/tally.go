@@ -9,7 +9,7 @@ const maxTallies = 64
 type tally struct {
 	key auction.Key
 	// doubted is set if any tip doubts it. The rest are a quorum's word.
-	doubted, abandoned, left, announced bool
+	doubted, abandoned, left, announced, latest bool
 	// vouching has a bit for each other voter that vouches for it, in the order of the tips.
 	vouching uint64
 }
@@ -27,6 +27,7 @@ func (t *Table) tallyOf(key auction.Key) tally {
 		abandoned: t.quorum(func(tip *Tip) bool { return tip.abandons(key) }),
 		left:      t.quorum(func(tip *Tip) bool { return tip.isElsewhere(key) || tip.abandons(key) }),
 		announced: t.quorum(t.announcing(key)),
+		latest:    t.quorum(func(tip *Tip) bool { return tip.announces(key) }),
 	}
 	for i := range t.tips {
 		if tip := &t.tips[i]; tip.Voter != t.self && tip.vouches(key) {

@@ -272,9 +272,7 @@ func (t *Table) Revived(key auction.Key) bool {
 func (t *Table) QuorumAnnounces(key auction.Key) bool { return t.tallyOf(key).announced }
 
 // quorumIsOn adds that they have announced its parent hash on no other root since.
-func (t *Table) quorumIsOn(key auction.Key) bool {
-	return t.quorum(func(tip *Tip) bool { return tip.announces(key) })
-}
+func (t *Table) quorumIsOn(key auction.Key) bool { return t.tallyOf(key).latest }
 
 // Overruled reports whether a quorum's feeds announce other attributes for an auction's
 // slot and parent. If some feed doubts those, a reorg is likelier than a fault.

@@ -223,3 +223,22 @@ func TestARivalsGoingDoesNotProveThatABlockHasGone(t *testing.T) {
 		assert.Equal(t, elsewhere, table.IsStillGone(ancestor, allFresh))
 	}
 }
+
+func TestAStandingFollowsEachTipThatIsMerged(t *testing.T) {
+	table := started(0)
+	table.Observe(revived, 0)
+	for version, c := range []struct {
+		view auction.FeedView
+		want Standing
+	}{{reorged, Abandoned}, {revived, Live}, {reorged, Abandoned}} {
+		for _, voter := range []roster.RelayID{3, 4, 6, 7} {
+			table.Merge(Tip{Voter: voter, Version: int64(version + 1), Words: c.view.Words}, 0)
+			table.Judge(key, allFresh)
+		}
+		assert.Equal(t, c.want, table.Judge(key, allFresh))
+	}
+	for slot := range auction.Slot(3 * maxTallies) {
+		table.QuorumAnnounces(auction.Key{Slot: slot})
+	}
+	assert.LessOrEqual(t, len(table.tallies), maxTallies)
+}

@@ -3,22 +3,18 @@ package sim
 import (
 	"flag"
 	"fmt"
-	"runtime"
-	"runtime/debug"
 	"sync"
 	"testing"
 )
 
 func TestMain(m *testing.M) {
+	flag.Uint64Var(&diceSet, "dice", 0, "draw everything anew, to see whether a story passes only by luck")
 	if flag.Parse(); testing.Short() {
 		fmt.Println("-short skips the simulator")
 		return
 	}
-	// Runs make much garbage, and keep little. Without the ballast a lone story would be collected hundreds of times.
-	debug.SetGCPercent(400)
-	ballast := make([]byte, 24<<20)
+	CollectSeldom()
 	m.Run()
-	runtime.KeepAlive(ballast)
 }
 
 var parallelTests sync.Map

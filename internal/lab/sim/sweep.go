@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 )
@@ -30,4 +31,13 @@ func Sweep(ctx context.Context, first, end, every uint64, workers int, report fu
 		})
 	}
 	running.Wait()
+}
+
+// ballast is never touched. Without it, the small heap of a lone run would be collected hundreds of times.
+var ballast []byte //nolint:unused // the collector reads it
+
+// CollectSeldom suits the garbage collector to runs, which make much garbage and keep little.
+func CollectSeldom() {
+	ballast = make([]byte, 16<<20)
+	debug.SetGCPercent(400)
 }

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -36,9 +35,7 @@ func (c *sweepCmd) Run() error {
 	if _, err := fmt.Sscanf(c.Seeds, "%d:%d", &first, &end); err != nil || first >= end || c.Workers < 1 || c.Every < 1 {
 		return errors.New("give a range of seeds and at least one worker, such as --seeds 0:1000 --workers 4")
 	}
-	// Runs are small and short-lived, so collect garbage by size rather than by growth.
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(int64(256+32*runtime.GOMAXPROCS(0)) << 20)
+	sim.CollectSeldom()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
