@@ -25,6 +25,7 @@ func (c *relayCmd) Run(ctx context.Context) error {
 	if err := web.CheckFileLimit(); err != nil {
 		return err
 	}
+	heap.SampleSeldom()
 	heap.PreferHugePages()
 	heap.Limit()
 	cores.Claim(setup.RelaysOnMachine())

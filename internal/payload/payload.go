@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"hash"
 
+	"github.com/tollgate-relay/tollgate/internal/base/hashes"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -43,6 +44,16 @@ func (p *Piece) AnswersTo(name auction.Hash) bool {
 
 // Payload is a whole submission. Package eth decides where it is cut.
 type Payload []Piece
+
+// NameAll names the pieces that have data and no name. That is several times as fast as NewPiece for each.
+func (p Payload) NameAll() {
+	hashes.SHA256(len(p), func(i int) ([]byte, *[32]byte) {
+		if p[i].Data == nil || p[i].Name != (auction.Hash{}) {
+			return nil, nil
+		}
+		return p[i].Data, (*[32]byte)(&p[i].Name)
+	})
+}
 
 // Root commits to the pieces and their order. A delta has the root of the payload that it
 // stands for, so whoever checks it has seen that its pieces make that payload.

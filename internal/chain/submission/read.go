@@ -136,9 +136,20 @@ func (r *reader) transactions(size int) {
 	}
 	_, sizes := r.open("transactions", allVariable(count), size)
 	r.pieces = slices.Grow(r.pieces, len(sizes)+len(sizes)/8) // with room for the usual list and blobs
+	r.pieces = append(r.pieces, r.takePieces(nil, sizes)...)
+}
+
+// takePieces follows some that are read already with more of the given sizes. Those that arrive together are named together.
+func (r *reader) takePieces(read payload.Payload, sizes []int) payload.Payload {
+	pieces := payload.Namer{Pieces: slices.Grow(read, len(sizes)), Named: func(piece payload.Piece) { r.passOn(piece) }}
 	for _, size := range sizes {
-		r.pieces = append(r.pieces, r.piece(r.take(size)))
+		if r.from.Buffered() < size {
+			pieces.Flush()
+		}
+		pieces.Add(payload.Piece{Data: r.take(size)})
 	}
+	pieces.Flush()
+	return pieces.Pieces
 }
 
 // accessList puts the list's pieces before the transactions', which it follows in SSZ.
@@ -147,11 +158,11 @@ func (r *reader) accessList(size int) {
 	if r.err == nil && rlpListSize(run) != size {
 		r.err = errNotAList
 	}
-	runs := payload.Payload{r.piece(run)}
+	var sizes []int
 	for left := size - accessListRun; left > 0 && r.err == nil; left -= accessListRun {
-		runs = append(runs, r.piece(r.take(min(left, accessListRun))))
+		sizes = append(sizes, min(left, accessListRun))
 	}
-	r.pieces = slices.Insert(r.pieces, 1, runs...)
+	r.pieces = slices.Insert(r.pieces, 1, r.takePieces(payload.Payload{{Data: run}}, sizes)...)
 }
 
 // blobs reads a blobs bundle, but for the last few if they are known: it has only foreseen those.

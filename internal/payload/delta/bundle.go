@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 
+	"github.com/tollgate-relay/tollgate/internal/base/hashes"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
@@ -118,8 +119,6 @@ func (b *bundler) place(pieces payload.Payload, flood bool) []memo {
 		m.usedAt = b.count
 		memos[i], b.recent[shortName(piece)] = m, m
 	}
-	for _, bundle := range made {
-		bundle.Piece = payload.NewPiece(bundle.Data)
-	}
+	hashes.SHA256(len(made), func(i int) ([]byte, *[32]byte) { return made[i].Data, (*[32]byte)(&made[i].Name) })
 	return memos
 }

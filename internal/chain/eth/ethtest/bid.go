@@ -169,8 +169,9 @@ func (s Signed) Payload(body Body) payload.Payload {
 	pieces = append(pieces, s.Frame)
 	if s.accessList != nil {
 		for _, run := range must(submission.CutAccessList(s.accessList().Bytes())) {
-			pieces = append(pieces, payload.NewPiece(run))
+			pieces = append(pieces, payload.Piece{Data: run})
 		}
+		pieces.NameAll()
 	}
 	pieces = append(append(pieces, body.allTransactions()...), s.Payment)
 	for _, blob := range body.Blobs {

@@ -173,11 +173,7 @@ func (b *Bid) Content() history.Hash {
 // Pieces makes the payload for the streaming API.
 func (b *Bid) Pieces() payload.Payload {
 	pieces := b.UnnamedPieces()
-	for i, piece := range pieces {
-		if piece.Name == (auction.Hash{}) {
-			pieces[i] = payload.NewPiece(piece.Data)
-		}
-	}
+	pieces.NameAll()
 	return pieces
 }
 
