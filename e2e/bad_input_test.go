@@ -115,18 +115,19 @@ func TestOnlyAListedBuildersPayloadTravelsUnchecked(t *testing.T) {
 		bid.Value = auction.Wei(wei + 1)
 		junk := bid.Submit(body)
 		junk.Payload = bid.Sign(body.Digest()).Payload(ethtest.Body{Transactions: ethtest.Transactions(wei, junkBytes/10_000, 10_000)})
-		before := n.crossRegionBytes(t, usEast)
+		before := n.bulkBytes(t, usEast)
 		n.call(t, usEast, bidsPath, sszType, junk.SSZ()).requireRefusal(t, auction.BadPayload)
 		time.Sleep(settleTime)
-		return n.crossRegionBytes(t, usEast) - before
+		return n.bulkBytes(t, usEast) - before
 	}
-	assert.Less(t, sentForJunkFrom(9999, 100), uint64(junkBytes/10), "a stranger")
+	assert.Less(t, sentForJunkFrom(9999, 100), uint64(junkBytes/20), "a stranger")
 	assert.Greater(t, sentForJunkFrom(0, 200), uint64(junkBytes/10), "a listed builder")
 }
 
-func (n *network) crossRegionBytes(t *testing.T, relay int) uint64 {
+// bulkBytes leaves out gossip, which grows with the time that a test takes.
+func (n *network) bulkBytes(t *testing.T, relay int) uint64 {
 	t.Helper()
 	var s status.Status
 	require.NoError(t, status.Fetch(t.Context(), n.Relays()[relay].AdminURL(), "/status", &s))
-	return s.Counters["cross_region_bytes_sent"]
+	return s.Counters["bulk_bytes_queued"]
 }

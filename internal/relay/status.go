@@ -160,6 +160,7 @@ func (r *Relay) counters(counts node.Counts, shed uint64) map[string]uint64 {
 		"cross_region_bytes_sent": links.CrossRegionBytesSent,
 		"peer_messages_shed":      shed,
 		"packets_rejected":        links.PacketsRejected,
+		"bulk_bytes_queued":       links.BulkBytesQueued,
 		"bulk_repairs":            links.BulkRepairs,
 		"piece_asks":              transfers.Refetches,
 		"piece_bytes_resent":      transfers.ResentBytes,

@@ -72,6 +72,7 @@ var counterHelp = map[string]string{
 	"gossip_packets_sent":     "Control packets sent to other relays.",
 	"cross_region_bytes_sent": "Bytes sent to relays in other regions.",
 	"packets_rejected":        "Packets received that were malformed, replayed or not authentic.",
+	"bulk_bytes_queued":       "Bytes of payloads and other large messages queued for other relays.",
 	"bulk_repairs":            "Times that part of a large message was sent again, after packets were lost.",
 	"piece_asks":              "Times that this relay asked a peer for the missing pieces of a payload.",
 	"piece_bytes_resent":      "Bytes of payload that this relay sent to peers which had asked for missing pieces.",

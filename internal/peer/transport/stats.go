@@ -12,6 +12,7 @@ type Stats struct {
 	BulkPacketsSent      uint64 // data, parity, repairs and probes
 	BytesSent            uint64
 	CrossRegionBytesSent uint64
+	BulkBytesQueued      uint64 // of whole messages, before parity and repairs
 	PacketsReceived      uint64
 	PacketsRejected      uint64 // malformed, forged, replayed or of an unknown session
 	SendErrors           uint64 // writes that the kernel refused
@@ -26,6 +27,7 @@ type counters struct {
 	controlPacketsSent, bulkPacketsSent, bytesSent, crossRegionBytesSent atomic.Uint64
 	packetsReceived, packetsRejected, sendErrors, handshakes             atomic.Uint64
 	controlDropped, bulkDelivered, bulkRepairs, bulkDropped              atomic.Uint64
+	bulkBytesQueued                                                      atomic.Uint64
 }
 
 func (c *counters) sent(to *peer, bytes int) {
@@ -43,6 +45,7 @@ func (t *Transport) Stats() Stats {
 		BulkPacketsSent:      c.bulkPacketsSent.Load(),
 		BytesSent:            c.bytesSent.Load(),
 		CrossRegionBytesSent: c.crossRegionBytesSent.Load(),
+		BulkBytesQueued:      c.bulkBytesQueued.Load(),
 		PacketsReceived:      c.packetsReceived.Load(),
 		PacketsRejected:      c.packetsRejected.Load(),
 		SendErrors:           c.sendErrors.Load(),

@@ -214,6 +214,7 @@ func (t *Transport) sendBulk(to roster.RelayID, ch Channel, parts [][]byte, e er
 		e.end()
 		return
 	}
+	t.counters.bulkBytesQueued.Add(uint64(src.size))
 	t.bulk.enqueue(p, src, e)
 }
 
