@@ -61,7 +61,10 @@ func (c *devnetCmd) Run(ctx context.Context) error {
 	return errors.Join(err, os.RemoveAll(options.Dir))
 }
 
-var errInterrupted = errors.New("interrupted before the run ended")
+var (
+	errInterrupted = errors.New("interrupted before the run ended")
+	errTooBusy     = errors.New("the machine was too busy for the load, so the run is void: free some cores, or lower traffic.burst_rate with --set")
+)
 
 func (c *devnetCmd) options() (o devnet.Options, err error) {
 	if c.NoLoad && c.Report != "" {
@@ -159,8 +162,8 @@ func (c *devnetCmd) judge(h *history.History) error {
 			return err
 		}
 	}
-	if err := figures.Err(); err != nil || !figures.Void {
-		return err
+	if figures.Void {
+		return errors.Join(errTooBusy, figures.Err())
 	}
-	return errors.New("the run is void, as the load fell behind: free some cores, or lower traffic.burst_rate with --set")
+	return figures.Err()
 }

@@ -123,6 +123,11 @@ func TestLateGeneratorVoidsTheRun(t *testing.T) {
 	r := build(late)
 	require.True(t, r.Void)
 	require.InDelta(t, 301, r.BidAnswer.Max, 0)
+	require.Zero(t, r.Violations)
+	for _, text := range []string{r.String(), r.Summary()} {
+		require.Regexp(t, "^The machine was too busy", text)
+		require.NotContains(t, text, "PASS")
+	}
 }
 
 func TestCostsSpanARestart(t *testing.T) {

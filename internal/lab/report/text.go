@@ -17,6 +17,7 @@ import (
 // String lays out every figure and every rule, and ends on the Summary.
 func (r *Report) String() string {
 	text := new(strings.Builder)
+	text.WriteString(r.tooBusy())
 	for _, section := range []func(*strings.Builder){
 		r.writeLatencies, r.writeSteps, r.writeShapes, r.writeSlowest, r.writeRefusals, r.writeDetails,
 		func(text *strings.Builder) { text.WriteString(r.Verdict.String()) }, r.writeTargets,
@@ -32,6 +33,7 @@ func (r *Report) String() string {
 // Summary gives the main figures and the verdict in a few lines.
 func (r *Report) Summary() string {
 	text := new(strings.Builder)
+	text.WriteString(r.tooBusy())
 	fmt.Fprintf(text, "%d relays took %d bids in %d slots: %s.\n", r.Relays, r.Bids, r.Slots, tally(r.BidOutcomes))
 	if e := r.BidToEverywhere; e.N > 0 {
 		fmt.Fprintf(text, "A new best bid reached every relay in %.0f ms at the median, and %.0f ms at p99.\n", e.P50, e.P99)
@@ -53,10 +55,20 @@ func (r *Report) Summary() string {
 		met := evidence.Filter(r.Targets, func(t Target) bool { return t.Value != nil && !t.Missed })
 		fmt.Fprintf(text, "The run met %d of the %d targets for the %s case.\n", len(met), len(r.Targets), r.run.Targets)
 	}
+	verdict := r.Verdict.Summary()
 	if r.Void {
-		fmt.Fprintf(text, "The figures are VOID: the load ran %.1f ms late at p99, and the limit is %d ms.\n", r.GeneratorLateness.P99, voidLateness)
+		verdict = "VOID: the machine was too busy, so the run does not pass. " + strings.Replace(verdict, "PASS: no", "No", 1)
 	}
-	return text.String() + r.Verdict.Summary() + "\n"
+	return text.String() + verdict + "\n"
+}
+
+// tooBusy comes before any figure or broken rule, since it may explain them all.
+func (r *Report) tooBusy() string {
+	if !r.Void {
+		return ""
+	}
+	return fmt.Sprintf("The machine was too busy: the load itself ran %.1f ms late at p99, and the limit is %d ms. The times below are VOID.\n\n",
+		r.GeneratorLateness.P99, voidLateness)
 }
 
 func (r *Report) writeTargets(text *strings.Builder) {

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/stake"
+	"github.com/tollgate-relay/tollgate/internal/lab/load/traffic"
 	"github.com/tollgate-relay/tollgate/internal/lab/scenario"
 )
 
@@ -132,5 +134,19 @@ func TestGloasLengthensOnlyTheShortSlotsOfBuiltInScenarios(t *testing.T) {
 func TestOnlyALinkFaultOnPartOfARegionSplitsIt(t *testing.T) {
 	for name, splits := range map[string]bool{"default": false, "faults-short": false, "partial-cut": false, "one-lan-link": true, "faults": true} {
 		assert.Equal(t, splits, load(t, name).SplitsRegions(), name)
+	}
+}
+
+// A stake that would run out within the notice turns a newcomer's live page amber.
+func TestTheFirstLooksStakeOutlastsTheNoticeAtItsHighestPrices(t *testing.T) {
+	s := load(t, "first-look")
+	spendable := s.Chain.StakeETH * 0.9 // the devnet lets one bid have a tenth
+	for seed := range uint64(100) {
+		source, err := traffic.NewSource(s.Traffic, []traffic.Relay{{Name: "a", Region: "us-east"}}, seed, 1)
+		require.NoError(t, err)
+		for _, bid := range source.Bids(1) {
+			wei, _ := bid.Value.Big().Float64()
+			require.Less(t, wei/1e18*float64(stake.Notice), spendable)
+		}
 	}
 }
