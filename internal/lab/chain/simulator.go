@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -133,18 +134,24 @@ func forkTimes(network *eth.Network) object {
 	return times
 }
 
-// withoutLongStrings reads JSON and empties its transactions and blobs. Decoding
-// them would take longer than a short Delay.
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 256<<10) }}
+
+// withoutLongStrings reads JSON and empties its transactions, blobs and proofs, and a run of them
+// becomes one. Decoding them would take longer than a short Delay.
 func withoutLongStrings(body io.Reader) (outline []byte, err error) {
-	const longest = 128
-	reader := bufio.NewReaderSize(body, 256<<10)
+	const longest = len(`0x"`) + 2*len(auction.Hash{})
+	reader := readers.Get().(*bufio.Reader)
+	defer readers.Put(reader)
+	reader.Reset(body)
 	for inString := false; ; inString = !inString {
 		span, err := reader.ReadSlice('"')
 		isLong := inString && len(span) > longest
 		for inString && errors.Is(err, bufio.ErrBufferFull) {
 			_, err = reader.ReadSlice('"')
 		}
-		if isLong {
+		if isLong && bytes.HasSuffix(outline, []byte(`"","`)) {
+			outline, span = outline[:len(outline)-len(`,"`)], nil
+		} else if isLong {
 			span = []byte{'"'}
 		}
 		if outline = append(outline, span...); errors.Is(err, io.EOF) {

@@ -23,8 +23,12 @@ func giveWay() {
 
 // slackenTimers lets the short sleeps of the calling thread's children run a little over. A Go
 // runtime's monitor naps for 20 µs at a time, and dozens of them would keep cores busy with that.
-func slackenTimers() {
-	const slack = 400 * time.Microsecond
+// On crowded cores a wake-up waits milliseconds for its turn anyway.
+func slackenTimers(crowded bool) {
+	slack := 400 * time.Microsecond
+	if crowded {
+		slack = 2 * time.Millisecond
+	}
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // only saves CPU
 }
 

@@ -8,7 +8,7 @@ import "syscall"
 // Linux can tie a child's life to its parent's.
 func childAttributes() *syscall.SysProcAttr { return nil }
 
-func slackenTimers() {}
+func slackenTimers(bool) {}
 
 func giveWay() {}
 

@@ -36,7 +36,7 @@ import (
 const readyLimit = time.Minute
 
 // With over crowdPerCore relays to a core, an equal share of the cores is less than their links need.
-const crowdPerCore = 3
+const crowdPerCore = 2
 
 // Options describe a devnet.
 type Options struct {

@@ -79,7 +79,7 @@ func (p *process) supervise(cmd *exec.Cmd, c *child, started chan<- error) {
 	// The kernel ties a child's life to the thread that started it. That ends with this goroutine, and so do its settings.
 	runtime.LockOSThread()
 	defer close(c.exited)
-	if slackenTimers(); p.crowded {
+	if slackenTimers(p.crowded); p.crowded {
 		giveWay()
 	}
 
