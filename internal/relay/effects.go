@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 
+	"github.com/tollgate-relay/tollgate/internal/base/heap"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -134,5 +135,6 @@ func (r *Relay) forget(oldest auction.Slot) {
 	r.validator.Forget(oldest + 1)
 	r.payloads.EndSlot()
 	r.prepared.clear()
+	heap.Warm()
 	r.settleLiens(oldest)
 }

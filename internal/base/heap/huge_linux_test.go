@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // flagsAt returns the kernel's flags for the mapping that has an address.
@@ -50,6 +51,13 @@ func TestLaterObjectsMayHaveHugePagesAndAskingTakesNoMemory(t *testing.T) {
 	runtime.GC()
 	before := peakBytes(t)
 	PreferHugePages()
+	require.Less(t, peakBytes(t), before+hugeBytes/4)
+
+	started = started.Add(-startUp)
+	Warm()
+	if unix.Madvise(nil, unix.MADV_POPULATE_WRITE) == nil {
+		require.GreaterOrEqual(t, peakBytes(t), before+warmAhead/2)
+	}
 	require.Less(t, peakBytes(t), before+hugeBytes/4)
 
 	kept = make([]byte, 32<<20)

@@ -3,3 +3,5 @@
 package heap
 
 func adviseNext(int) {}
+
+func populate(uint64) {}
