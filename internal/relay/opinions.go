@@ -1,7 +1,9 @@
 package relay
 
 import (
+	"bytes"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/tollgate-relay/tollgate/internal/base/wait"
@@ -22,8 +24,29 @@ func (r *Relay) takesStake(bid *auction.Bid) bool {
 	if wallet, _ := policy.Stake(); agreed && wallet == (eth.Address{}) || !r.network.InGloas(bid.Key.Slot) {
 		return false
 	}
+	return r.stakedHeaders.has(bid)
+}
+
+// stakedHeaders remembers which recent bids' headers commit stake, since the node asks at each receipt and opinion.
+type stakedHeaders [256]atomic.Pointer[readHeader]
+
+type readHeader struct {
+	bid    *auction.Bid
+	staked bool
+}
+
+func (s *stakedHeaders) has(bid *auction.Bid) bool {
+	place := &s[bid.ID[0]]
+	if known := place.Load(); known != nil && known.bid.ID == bid.ID && bytes.Equal(known.bid.Header, bid.Header) {
+		return known.staked
+	}
 	header, err := eth.ParseHeader(bid)
-	return err == nil && header.Unsigned().Staked
+	if err != nil {
+		return false
+	}
+	read := &readHeader{bid, header.Unsigned().Staked}
+	place.Store(read)
+	return read.staked
 }
 
 // simulate judges a bid that entered here, and tells the node what this region's simulator made of one that takes stake.

@@ -124,6 +124,8 @@ type Relay struct {
 	arrivals  map[auction.Ref]time.Time
 	burst     timetable.Burst
 	timetable timetable.Timetable
+
+	stakedHeaders stakedHeaders
 	reporting
 }
 
