@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 
-	"github.com/tollgate-relay/tollgate/internal/base/heap"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/admission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -135,6 +134,5 @@ func (r *Relay) forget(oldest auction.Slot) {
 	r.validator.Forget(oldest + 1)
 	r.payloads.EndSlot()
 	r.prepared.clear()
-	heap.Warm()
 	r.settleLiens(oldest)
 }

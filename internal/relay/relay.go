@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tollgate-relay/tollgate/internal/base/heap"
 	"github.com/tollgate-relay/tollgate/internal/chain/beacon"
 	"github.com/tollgate-relay/tollgate/internal/chain/blocksim"
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
@@ -205,6 +206,7 @@ func (r *Relay) loops() []func(context.Context) {
 		func(ctx context.Context) {
 			r.beacon.KeepEvidence(ctx, filepath.Join(r.setup.Relay.DataDir, "evidence"))
 		},
+		func(ctx context.Context) { heap.Warm(ctx, r.awaitLull) },
 		r.keepBooks, r.watchBuilderKeys, r.watchPQKey, r.leases.Run, r.prepareLeaves,
 		func(ctx context.Context) { r.rules.Run(ctx, r.log) },
 		func(ctx context.Context) { r.onChain.Watch(ctx, r.treasury.OrPeers(r.beacon.Builder), r.log) },

@@ -11,13 +11,13 @@ import (
 )
 
 // blockBytes is small because Go clears all of a block if any of it has been used.
-const blockBytes = 4 << 20
+const blockBytes, pageBytes = 4 << 20, 2 << 20
 
-// advised has the addresses of the blocks, of which the first few have been populated.
+// advised has the addresses of the blocks, and how many of their bytes have been populated.
 var advised struct {
 	sync.Mutex
 	starts    []uintptr
-	populated int
+	populated uint64
 }
 
 // adviseNext asks for huge pages for the next bytes of the heap, which Go never does.
@@ -35,11 +35,16 @@ func adviseNext(bytes int) {
 	debug.FreeOSMemory()
 }
 
-// populate backs the first bytes of the blocks, and changes none of them. It does each block once, so Go may give it back.
-func populate(bytes uint64) {
+// populateNext backs one more huge page, unless the first bytes of the blocks have all been. It changes
+// no byte, and does each page once, so that Go can give it back.
+func populateNext(bytes uint64) (did bool) {
 	advised.Lock()
 	defer advised.Unlock()
-	for ; advised.populated < len(advised.starts) && bytes > blockBytes*uint64(advised.populated); advised.populated++ { //nolint:gosec // not negative
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, advised.starts[advised.populated], blockBytes, unix.MADV_POPULATE_WRITE) // from Linux 5.14 on
+	block, offset := advised.populated/blockBytes, advised.populated%blockBytes
+	if advised.populated >= bytes || block >= uint64(len(advised.starts)) {
+		return false
 	}
+	advised.populated += pageBytes
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, advised.starts[block]+uintptr(offset), pageBytes, unix.MADV_POPULATE_WRITE) // from Linux 5.14 on
+	return true
 }

@@ -53,8 +53,8 @@ func TestLaterObjectsMayHaveHugePagesAndAskingTakesNoMemory(t *testing.T) {
 	PreferHugePages()
 	require.Less(t, peakBytes(t), before+hugeBytes/4)
 
-	started = started.Add(-startUp)
-	Warm()
+	for warmNext() {
+	}
 	if unix.Madvise(nil, unix.MADV_POPULATE_WRITE) == nil {
 		require.GreaterOrEqual(t, peakBytes(t), before+warmAhead/2)
 	}

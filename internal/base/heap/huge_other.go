@@ -4,4 +4,4 @@ package heap
 
 func adviseNext(int) {}
 
-func populate(uint64) {}
+func populateNext(uint64) bool { return false }
