@@ -98,7 +98,7 @@ func (v *voter) pushWords() {
 		fallthrough
 	case h.Due(v.nextBeat) || freed:
 		v.handOver()
-		v.nextBeat = h.After(wordBeat - (h.NetworkTime%wordBeat+wordBeat)%wordBeat)
+		v.nextBeat = h.After(visibility.UntilBeat(h.NetworkTime))
 	}
 	if h.Due(v.tellAt) {
 		v.tell()

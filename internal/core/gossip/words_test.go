@@ -50,3 +50,15 @@ func TestWordsArePushedOnlyWhileProposersMayAsk(t *testing.T) {
 	n.run(3200 * ms)
 	assert.Zero(t, pushes(time.Second))
 }
+
+func TestATimerThatIsJustEarlyForABeatHandsOverOnce(t *testing.T) {
+	n := newNetwork()
+	n.run(time.Second)
+	n.do(0, func(r *relay) { r.Hurry(n.now) })
+	n.run(50 * ms)
+	v := n.relays[0].voter
+	h, beat := v.host, (n.now/wordBeat+1)*wordBeat
+	h.Begin(beat, beat, beat-100*time.Microsecond)
+	v.pushWords()
+	assert.Greater(t, v.nextBeat, beat+wordBeat/2)
+}

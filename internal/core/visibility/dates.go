@@ -107,6 +107,11 @@ func (p *plan) leadAt(lead, networkTime time.Duration) time.Duration {
 // sinceBeat returns how long before a network time the last beat was.
 func sinceBeat(networkTime time.Duration) time.Duration { return (networkTime%Beat + Beat) % Beat }
 
+// UntilBeat returns how long it is to the beat after the one whose words are given at a network time.
+func UntilBeat(networkTime time.Duration) time.Duration {
+	return Beat + earlyBeat - sinceBeat(networkTime+earlyBeat)
+}
+
 // notice returns how far ahead news must be dated if it leaves now.
 func (t *Table) notice() (notice time.Duration) {
 	p := t.planned()
