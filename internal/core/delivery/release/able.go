@@ -1,8 +1,6 @@
 package release
 
 import (
-	"slices"
-
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -24,11 +22,11 @@ func (d *Releaser) WhyNotDeliver(slot auction.Slot) *auction.Refusal {
 	stuck := able(message.StuckIn(slot))
 	votes := func(id roster.RelayID) bool { return d.Peers.Able(id, message.Answers, d.Now) && !stuck(id) }
 	switch {
-	case slices.ContainsFunc(d.Roster.AllVoters(), stuck) && !d.Roster.IsQuorum(votes):
+	case d.Peers.AnyAble(message.StuckIn(slot), d.Now) && !d.Roster.IsQuorum(votes):
 		return fewVotes
 	case d.HasEnvelope(slot) && !d.Roster.IsQuorum(able(message.Publishes|message.SignsEnvelopes)):
 		return fewSigners
-	case !d.Node.FeedConnected() && !slices.ContainsFunc(d.Roster.AllVoters(), able(message.Publishes)):
+	case !d.Node.FeedConnected() && !d.Peers.AnyAble(message.Publishes, d.Now):
 		return noPublisher
 	case !d.HasEnvelope(slot) && d.lacksVouchers():
 		return noVoucher
@@ -39,7 +37,7 @@ func (d *Releaser) WhyNotDeliver(slot auction.Slot) *auction.Refusal {
 // lacksVouchers reports whether a fault could leave a quorum with working nodes, but none that can vouch for a block. Relays ask only voters.
 func (d *Releaser) lacksVouchers() bool {
 	unvouching := func(id roster.RelayID) bool { return d.Peers.Able(id, message.Publishes|message.Unvouching, d.Now) }
-	needed := d.Node.FeedConnected() && !d.Node.FeedVouches() || slices.ContainsFunc(d.Roster.AllVoters(), unvouching)
+	needed := d.Node.FeedConnected() && !d.Node.FeedVouches() || d.Peers.AnyAble(message.Publishes|message.Unvouching, d.Now)
 	publishes := func(id roster.RelayID) bool { return d.Peers.Able(id, message.Publishes, d.Now) }
 	return needed && (d.Roster.IsQuorum(unvouching) || !d.Roster.IsQuorum(publishes))
 }
