@@ -1,6 +1,7 @@
 package agreement
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -52,6 +53,21 @@ func (s *span) doubt(of Voters) {
 		s.doubts = []message.Doubt{{From: s.since}}
 	}
 	s.doubts = append(slices.Clip(s.doubts), message.Doubt{From: s.until, Of: of})
+}
+
+// dropIdleDoubts empties the lists that doubt nobody at any moment for which a word says what it echoes. They would lengthen every reply for ever.
+func (w *Words) dropIdleDoubts() {
+	firstEcho := message.Milli(math.MaxInt64)
+	for _, a := range w.auctions {
+		if len(a.list) > 0 {
+			firstEcho = min(firstEcho, a.list[0].from)
+		}
+	}
+	for seat, s := range w.spans {
+		if len(s.doubts) == 1 && s.doubts[0].Of == 0 && s.doubts[0].From <= min(s.since, firstEcho) {
+			w.spans[seat].doubts = nil
+		}
+	}
 }
 
 // shifter gives the doubts of many words one allocation.

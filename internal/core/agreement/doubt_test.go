@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
@@ -67,4 +68,23 @@ func TestVotersWhoseWordsTrailCanBeSparedIfThatLeavesAQuorum(t *testing.T) {
 	}
 	assert.EqualValues(t, 0b011, w.OrTrailing(0, 101))
 	assert.Zero(t, w.OrTrailing(0, 104))
+}
+
+func TestADoubtIsKeptUntilNoEchoIsFromItsTime(t *testing.T) {
+	w := New(rostertest.Voters(1, 1, 1)).Say(0, 0, 100, 1, []Echo{{Bid: bidOf(3), From: 50}}, 1<<2).Say(0, 100, 1000, 1, nil, 0)
+	doubts := func(oldest auction.Slot) []message.Doubt {
+		return w.Forget(oldest, 500, noLimit).Describe(Everyone, 0).Spans[0].Doubts
+	}
+	assert.Equal(t, []message.Doubt{{From: 100}}, doubts(key.Slot))
+	assert.Empty(t, doubts(key.Slot+1))
+}
+
+func TestAPeerIsToldOnlyTheWordsThatGoFurtherThanItsOwn(t *testing.T) {
+	theirs := New(rostertest.Voters(1, 1, 1, 1)).Say(0, 0, 100, 0, nil, 0).Say(1, 0, 100, 0, nil, 0).Say(2, 0, 100, 0, nil, 0)
+	ours := New(theirs.roster).Say(0, 0, 99, 0, nil, 0).Say(1, 0, 100, 0, nil, 0).Say(2, 0, 101, 0, nil, 0).Say(3, 0, 1, 0, nil, 0)
+	told := func(has message.Spoken) Voters { return ours.Describe(ours.Beyond(has), 0).Voters }
+	assert.EqualValues(t, 0b1100, told(theirs.Spoken(90)))
+	assert.EqualValues(t, 0b1111, told(message.Spoken{}))
+	assert.EqualValues(t, 0b1111, told(theirs.Spoken(1e6)), "with a clock far ahead")
+	assert.EqualValues(t, 0b1111, told(theirs.Spoken(-1e6)), "or far behind")
 }

@@ -3,6 +3,7 @@ package agreement
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -16,6 +17,8 @@ import (
 
 // usualBids is how many an auction's echoes name in a burst.
 const usualBids = 12
+
+const noWord = math.MinInt16
 
 // Echo is the bid, or nil, that a voter names in an auction from a moment on.
 type Echo struct {
@@ -90,6 +93,28 @@ func (w *Words) Describe(voters Voters, at message.Milli) message.Words {
 		}
 	}
 	return m
+}
+
+// Spoken returns how far each word reaches, or less. Times are counted from a moment, which should be about now.
+func (w *Words) Spoken(at message.Milli) message.Spoken {
+	m := message.Spoken{At: at, Until: make([]int16, len(w.spans))}
+	for seat, s := range w.spans {
+		if m.Until[seat] = noWord; s.given {
+			m.Until[seat] = int16(min(max(s.until-at, noWord), math.MaxInt16))
+		}
+	}
+	return m
+}
+
+// Beyond returns the voters whose words may be news to a peer.
+func (w *Words) Beyond(has message.Spoken) Voters {
+	news := Everyone
+	for seat, until := range has.Until[:min(len(has.Until), len(w.spans))] {
+		if until != noWord && w.spans[seat].until <= has.At+message.Milli(until) {
+			news &^= 1 << seat
+		}
+	}
+	return news
 }
 
 // Merge takes in a peer's words, but for this relay's own and those that reach past a limit. It looks their bids up by name.
@@ -177,6 +202,7 @@ func (w *Words) Forget(oldest auction.Slot, horizon, limit message.Milli) *Words
 	for i := range next.auctions {
 		next.auctions[i].list = standingFrom(horizon, next.auctions[i].list)
 	}
+	next.dropIdleDoubts()
 	return next
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/core/agreement"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/freshness"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
@@ -12,6 +11,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/window"
 )
 
 // maxLacks is how many echoed bids one pull asks for.
@@ -49,6 +49,9 @@ func (g *Gossip) newPull(depth register.Depth, heard lanesHeard) *message.Pull {
 	}
 	pull.Recovering = g.host.Self.Voter && g.parts.VouchesFrom() > g.window.Oldest()
 	pull.Notices = g.host.Notices.Known(g.host.Self.ID)
+	if g.host.Level >= level.Facts {
+		pull.HasWords = g.Visibility.Words().Spoken(message.MilliOf(g.host.NetworkTime))
+	}
 	g.nameLanes(pull, heard)
 	for i, a := range auctions {
 		pull.Auctions[i] = message.Known{Key: a.Key, Opened: a.IsOpen(), Register: a.Register.Summarize(depth)}
@@ -86,7 +89,7 @@ func (g *Gossip) reply(to host.Route, pull *message.Pull, held time.Duration) {
 		state.Freshness[i].From = max(state.Freshness[i].From, state.Notices.From)
 	}
 	asker, _ := g.host.Roster.Member(to.Peer)
-	state.Held, state.Progress.Words = held, g.Visibility.Tell(agreement.Everyone)
+	state.Held, state.Progress.Words = held, g.Visibility.TellNews(pull.HasWords)
 	if !asker.Voter {
 		state.TimeDoubt, state.Links = g.clock.Doubt(), g.host.Peers.Links()
 	}
@@ -144,14 +147,15 @@ func (g *Gossip) describe(pull *message.Pull, to roster.RelayID, depth register.
 	h := g.host
 	g.countOwnReply()
 	g.speak()
-	h.Peers.Refresh(g.parts.Abilities(), h.Now)
+	abilities := g.parts.Abilities()
+	h.Peers.Refresh(abilities, h.Now)
 	state := &message.State{
 		Asked:       pull.Asked,
 		VouchesFrom: g.parts.VouchesFrom(),
 		Tips:        g.tips.NewerThan(pull.TipVersions),
 		TipAges:     g.tips.Ages(h.Now),
 		Freshness:   g.freshness.Reports(h.Now, g.visibleBy(depth)),
-		Abilities:   g.parts.Abilities(),
+		Abilities:   abilities,
 		Wall:        h.Wall,
 		Network:     h.NetworkTime,
 		Settled:     g.clock.Settled(),
@@ -248,13 +252,19 @@ func (g *Gossip) sample(from host.Route, state *message.State, reading time.Dura
 // mergeNamed merges the steps whose bids this relay has, and reports whether it lacks any.
 func (g *Gossip) mergeNamed(steps ...register.StepName) (unknown bool) {
 	for _, step := range steps {
-		if r := g.window.Record(step.ID); r != nil {
-			g.Merge(r.Bid.Marked(step.Raises), step.VisibleAt, nil)
-		} else {
+		if r := g.window.Record(step.ID); r == nil {
 			unknown = true
+		} else if !g.hasMerged(r, step) {
+			g.Merge(r.Bid.Marked(step.Raises), step.VisibleAt, nil)
 		}
 	}
 	return unknown
+}
+
+// hasMerged is nearly always true, since every pull names every recent step.
+func (g *Gossip) hasMerged(r *window.Record, step register.StepName) bool {
+	return r.Stored && !r.Bid.Replaceable() && (r.Bid.Raises || !step.Raises) &&
+		g.window.Find(r.Bid.Key).Register.Covers(register.Step{Bid: r.Bid, VisibleAt: step.VisibleAt})
 }
 
 func (g *Gossip) mergeState(from roster.RelayID, state *message.State) {

@@ -34,6 +34,8 @@ type Pull struct {
 	Recovering bool
 	// HasLanes is the Written of the receiver's last reply, if any. Lanes then names only those that have changed lately.
 	HasLanes *Stamp
+	// HasWords spares the reply the words that go no further.
+	HasWords Spoken `level:"9"`
 }
 
 // Known is what the sender of a Pull has of one auction.

@@ -83,11 +83,17 @@ type Words struct {
 	Auctions []Echoes
 }
 
+// Spoken says how far a relay has each voter's word, in roster order and counted from At. The zero value has none.
+type Spoken struct {
+	At    Milli
+	Until []int16
+}
+
 // Span is what a voter's word is about: the moments from Since and before Until, in the slots from Oldest on.
 type Span struct {
 	Since, Until Milli
 	Oldest       auction.Slot
-	// Doubts is empty if the voter has had none. Otherwise those before its first are unknown.
+	// Doubts is empty if the voter has had none at any moment that its word covers. Otherwise those before its first are unknown.
 	Doubts []Doubt
 }
 

@@ -85,10 +85,15 @@ type Register struct {
 	owner auction.PublicKey
 }
 
+// Covers reports whether a step would change nothing that will be served.
+func (r *Register) Covers(step Step) bool {
+	return r.floored && compare(r.steps[0], step) > 0 || slices.ContainsFunc(r.steps, func(held Step) bool { return held.covers(step) })
+}
+
 // Merge adds a step and reports whether that changed what will be served.
 // Merging is commutative, associative and idempotent.
 func (r *Register) Merge(step Step) (changed bool) {
-	if r.floored && compare(r.steps[0], step) > 0 || slices.ContainsFunc(r.steps, func(held Step) bool { return held.covers(step) }) {
+	if r.Covers(step) {
 		return false
 	}
 	if len(r.steps) == 0 || compare(step, r.steps[len(r.steps)-1]) > 0 {

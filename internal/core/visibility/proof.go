@@ -55,6 +55,12 @@ func (t *Table) Tell(voters agreement.Voters) message.Words {
 	return t.words.Describe(voters, t.now())
 }
 
+// TellNews is Tell for the words that may go further than a peer's.
+func (t *Table) TellNews(has message.Spoken) message.Words {
+	t.Speak()
+	return t.words.Describe(t.words.Beyond(has), t.now())
+}
+
 // Absorb merges words. One that only a wrong clock explains is dropped, or it would outlast that fault.
 func (t *Table) Absorb(m *message.Words) {
 	t.words = t.words.Merge(m, t.host.Self.ID, t.now()+maxLead, func(name message.BidName) *auction.Bid {
