@@ -187,7 +187,8 @@ func (f *forkChoice) missingHeader() (root auction.Hash, missing bool) {
 
 // chain returns the head and its known ancestors, newest first.
 func (f *forkChoice) chain() (roots []auction.Hash) {
-	for root := f.head; root != (auction.Hash{}) && f.blocks[root] != nil && len(roots) < maxBlocks; root = f.blocks[root].parent {
+	roots = make([]auction.Hash, 0, len(f.blocks))
+	for root, b := f.head, f.blocks[f.head]; root != (auction.Hash{}) && b != nil && len(roots) < maxBlocks; root, b = b.parent, f.blocks[b.parent] {
 		roots = append(roots, root)
 	}
 	return roots

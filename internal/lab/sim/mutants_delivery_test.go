@@ -97,7 +97,7 @@ var deliveryMutants = []mutant{
 	},
 	{
 		"a request has a last look at the beacon nodes", Delivered, "delivery/release/submit.go",
-		"lastLook = arriveBy - 100*time.Millisecond", "lastLook = 2 * arriveBy",
+		"r.at + lastLook", "r.at + 2*arriveBy",
 	},
 	{
 		"blame needs a quorum", Blameless, "delivery/blame/trial.go",

@@ -121,8 +121,8 @@ var gossipMutants = []mutant{
 		"a date outranks a deadline only if freshness allows", Fresh, "freshness/freshness.go",
 		" && m.VisibleBy <= moment", "",
 	},
-	{"a follower has two paths", Available, "gossip/follow.go", "paths = 2", "paths = 1"},
-	{"a follower takes no guess at the time", RightTime, "gossip/follow.go", "settling = time.Second", "settling = 0"},
+	{"a follower has two paths", Available, "gossip/follow.go", "fresh == paths", "fresh == 1"},
+	{"a follower takes no guess at the time", RightTime, "gossip/follow.go", "f.settledAt+settling", "f.settledAt"},
 	{"a follower seeks proof by both paths", Available, "gossip/hurry.go", "if !first || s.id == f.feeder().id || f.host.Roster.Votes(s.id) {", "if s.id == f.feeder().id {"},
 	{"followers hear of a claim at once", Available, "delivery/claims/claim.go", "if len(c.Roots) != len(before.Roots) || c.Published != before.Published {", "if _ = before; false {"},
 	{

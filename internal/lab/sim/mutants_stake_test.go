@@ -10,7 +10,7 @@ var stakeMutants = []mutant{
 	{"a bid from the stake has a limit", Covered, "stake/stake.go", "min(maxBid, a.Free())", "a.Free()"},
 	{"the newest block's bid is owed", Covered, "stake/stake.go", "a.Awaited, a.Owed = &b, b.Value", "a.Awaited = &b"},
 	{"a missed payload's bid is owed", Covered, "stake/stake.go", "b.valueIf(b.Slot >= a.Settled)", "b.valueIf(b.Slot > cleared)"},
-	{"a payment may wait in the queue", Covered, "stake/stake.go", "clearing = 4", "clearing = 1"},
+	{"a payment may wait in the queue", Covered, "stake/stake.go", "payloads == clearing", "payloads == 1"},
 	{"a missed payload stops the stake", OneLoss, "stake/book.go", "return b.Missed > b.Resumed", "return false"},
 	{"no stake is bid without the network's last payload", OneLoss, "stake/stake.go", "a.Awaited.Payload != builtOn &&", "a.Awaited.Payload == a.Awaited.BuiltOn &&"},
 	{"unread blocks stop the stake", OneLoss, "stake/stake.go", "book.Audited < a.Unread {", "book.Audited > a.Unread && a.Unread > 0 {"},

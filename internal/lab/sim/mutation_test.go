@@ -3,6 +3,8 @@
 package sim
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -119,15 +121,41 @@ func (h *hunt) find() []byte {
 	case slices.Contains(pacingMutants, h.mutant):
 		return h.inTests(pacingTests)
 	case told:
-		return violation.Find(h.run(simulatorTests, "-test.run", "^"+story+"$"))
+		return h.inStory(violation, "^"+story+"$")
+	case slices.Contains([]Property{Covered, OneLoss, Takings, Strays, BidLimit, Gossiped}, h.breaks):
+		return h.inStory(violation, "^TestTheStakeLosesOneBid", "-stake-seeds", "10000")
+	case slices.Contains([]Property{OnePolicy, FilesMatch, PolicyAdopted}, h.breaks):
+		return h.inStory(violation, "^TestStakeIsBidByOnePolicy", "-stake-seeds", "10000")
 	case h.breaks == KeepsTerms:
-		return violation.Find(h.run(simulatorTests, "-test.run", "^TestTermsAreKept", "-terms-seeds", "3000"))
+		return h.inStory(violation, "^TestTermsAreKept", "-terms-seeds", "30000")
 	case slices.Contains(leasesMutants, h.mutant):
-		return violation.Find(h.run(simulatorTests, "-test.run", "^TestNoLeafSigns", "-test.failfast", "-lease-seeds", "1000"))
+		return h.inStory(violation, "^TestNoLeafSigns", "-test.failfast", "-lease-seeds", "10000")
 	case slices.Contains(tablesMutants, h.mutant):
-		return violation.Find(h.run(simulatorTests, "-test.run", "^TestTablesKeep", "-table-seeds", "3000"))
+		return h.inStory(violation, "^TestTablesKeep", "-table-seeds", "30000")
 	default:
 		return h.inSeeds(violation)
+	}
+}
+
+// inStory plays a test's cases in turn, and ends it once one has failed with the violation.
+func (h *hunt) inStory(violation *regexp.Regexp, name string, flags ...string) (found []byte) {
+	ctx, stop := context.WithCancel(h.ctx)
+	defer stop()
+	command := h.command(ctx, simulatorTests, append(flags, "-test.run", name, "-test.parallel=1", "-test.v=test2json")...)
+	output, err := command.StdoutPipe()
+	require.NoError(h.t, err)
+	require.NoError(h.t, command.Start())
+	defer func() { stop(); h.ended(command, command.Wait()) }()
+	for lines := bufio.NewReader(output); ; {
+		line, err := lines.ReadBytes('\n')
+		switch {
+		case err != nil:
+			return nil
+		case found == nil:
+			found = violation.Find(line)
+		case bytes.Contains(line, []byte("--- FAIL")):
+			return found
+		}
 	}
 }
 
@@ -165,15 +193,26 @@ func (h *hunt) inSeeds(violation *regexp.Regexp) []byte {
 // run returns the output of a program that lacks the rule.
 func (h *hunt) run(pkg string, args ...string) []byte {
 	h.t.Helper()
+	command := h.command(h.ctx, pkg, args...)
+	output, err := command.Output()
+	h.ended(command, err)
+	return output
+}
+
+func (h *hunt) command(ctx context.Context, pkg string, args ...string) *exec.Cmd {
+	h.t.Helper()
 	path, err := h.programs[pkg]()
 	require.NoError(h.t, err)
-	command := exec.CommandContext(h.ctx, path, args...)
+	command := exec.CommandContext(ctx, path, args...)
 	command.Dir, command.Env = pkg, append(os.Environ(), fmt.Sprint(mutantVariable, "=", h.number))
-	output, err := command.Output()
+	return command
+}
+
+func (h *hunt) ended(command *exec.Cmd, err error) {
+	h.t.Helper()
 	require.NoError(h.t, h.ctx.Err(), "give the test a longer -timeout")
 	require.NotNil(h.t, command.ProcessState, "%v", err)
 	h.cpu += command.ProcessState.UserTime() + command.ProcessState.SystemTime()
-	return output
 }
 
 // seedsFor leaves out the seeds that never check a property.
@@ -187,8 +226,6 @@ func seedsFor(property Property) (first, every int) {
 		return 4, raceEvery
 	case Fair:
 		return 2, floodEvery
-	case Covered, OneLoss, BidLimit, Gossiped:
-		return 1, gloasEvery
 	default:
 		return 0, 1
 	}

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"flag"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -8,14 +10,25 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/stake"
 )
 
+var stakeSeeds = flag.Uint64("stake-seeds", 100, "runs of the stake's book, and a fifth of those of its policy")
+
+// playWithoutRelays plays many seeds of a script that needs no network, and adds up their counts.
+func playWithoutRelays(t *testing.T, seeds uint64, script func(*world)) map[string]int {
+	t.Helper()
+	counts := map[string]int{}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := &world{dice: newDice(seed), counts: counts}
+			w.play(func() { script(w) })
+			w.reportViolations(t)
+		})
+	}
+	return counts
+}
+
 func TestTheStakeLosesOneBidAtMost(t *testing.T) {
 	t.Parallel()
-	counts := map[string]int{}
-	for seed := range uint64(100) {
-		w := &world{dice: newDice(seed), counts: counts}
-		w.play(w.runStake)
-		assert.Empty(t, w.violations, "seed %d", seed)
-	}
+	counts := playWithoutRelays(t, *stakeSeeds, (*world).runStake)
 	for _, what := range []string{"checked: stake bid", "checked: gossiped bids", "checked: stake bid after a resume", "checked: a stray that the book has passed", "stake: reorg", "stake: every relay stops as a payload is missed"} {
 		assert.Positive(t, counts[what], what)
 	}
