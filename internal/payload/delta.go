@@ -147,14 +147,19 @@ func (w *StepWriter) Add(own []byte, place, length int) {
 		w.open = appendPlace(w.open, place)
 	}
 	if w.place = place + length; len(w.open) >= RunBytes {
-		w.Pieces()
+		w.endPiece()
 	}
 }
 
 // Pieces ends the piece that is being written, and returns them all.
 func (w *StepWriter) Pieces() Payload {
-	if w.open != nil {
-		w.pieces, w.open = append(w.pieces, NewPiece(w.open)), nil
-	}
+	w.endPiece()
+	w.pieces.NameAll()
 	return w.pieces
+}
+
+func (w *StepWriter) endPiece() {
+	if w.open != nil {
+		w.pieces, w.open = append(w.pieces, Piece{Data: w.open}), nil
+	}
 }

@@ -3,6 +3,8 @@ package payload
 import (
 	"bytes"
 	"encoding/hex"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -100,6 +102,28 @@ func TestAMalformedDeltaIsRefused(t *testing.T) {
 		require.ErrorIs(t, err, ErrBadDelta, name)
 		require.NotEqual(t, example().Payload().Root(), d.Payload().Root(), name)
 	}
+}
+
+func TestStepsOfEverySizeMakeTheirBytesAtEveryPlace(t *testing.T) {
+	noise, source := rand.NewChaCha8([32]byte{}), make([]byte, 300)
+	_, _ = noise.Read(source)
+	dice, steps, list := rand.New(noise), StepWriter{}, []byte(nil)
+	for len(list) < 40*RunBytes {
+		own, length := make([]byte, dice.IntN(20)), dice.IntN(110)
+		_, _ = noise.Read(own)
+		place := dice.IntN(len(source) - length + 1)
+		steps.Add(own, place, length)
+		list = append(append(list, own...), source[place:][:length]...)
+	}
+	want := piecesOf("frame")
+	for run := range slices.Chunk(list, RunBytes) {
+		want = append(want, NewPiece(run))
+	}
+	p := Delta{ListBytes: len(list), Steps: steps.Pieces(), Sources: Payload{NewPiece(source)}, Rest: want[:1]}.Payload()
+	expanded, err := p.Expand()
+	require.NoError(t, err)
+	require.True(t, slices.EqualFunc(want, expanded, func(a, b Piece) bool { return a.Name == b.Name }))
+	require.Equal(t, want.Root(), p.Root())
 }
 
 func FuzzExpand(f *testing.F) {

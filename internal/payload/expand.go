@@ -160,12 +160,24 @@ func (e *expansion) follow(steps []byte) (ok bool) {
 			}
 		}
 		source := e.sources.from(e.place)
-		if int(length) > len(source) || !e.write(own) || !e.write(source[:length]) {
+		if room := e.run[e.at:]; len(own) <= shortOwn && length <= shortCopy && len(room) > shortOwn+shortCopy && len(steps) >= shortOwn && len(source) >= shortCopy {
+			*(*[shortOwn]byte)(room) = [shortOwn]byte(own[:shortOwn])
+			copyShort((*[shortCopy]byte)(room[len(own):]), (*[shortCopy]byte)(source))
+			e.at += len(own) + int(length)
+		} else if int(length) > len(source) || !e.write(own) || !e.write(source[:length]) {
 			return false
 		}
 		e.place += int(length)
 	}
 	return true
+}
+
+// Most steps have no more than shortOwn bytes, and copy no more than shortCopy. Moving just that much needs no branch on the size.
+const shortOwn, shortCopy = 16, 96
+
+func copyShort(to, from *[shortCopy]byte) {
+	moved := *from // or the compiler would allow for an overlap, with a call
+	*to = moved
 }
 
 func (e *expansion) write(data []byte) (ok bool) {

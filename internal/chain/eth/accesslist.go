@@ -11,13 +11,15 @@ import (
 // bodyDigest is all that validation needs to know of a payload's transactions and access list.
 type bodyDigest struct {
 	*transactionsDigest
-	accessList auction.Hash
+	// accessList waits for the hash, which is zero before Gloas.
+	accessList func() auction.Hash
 }
 
 // digest hashes the access list beside the transactions. It is new in every bid, and one Keccak takes one core.
 func (v *Validator) digest(fork Fork, slot auction.Slot, p payload.Payload, b *submission.Body) (digest bodyDigest, err error) {
 	if fork < Gloas {
 		digest.transactionsDigest, err = v.transactions.digest(slot, b.Transactions, true)
+		digest.accessList = func() (none auction.Hash) { return none }
 		return digest, err
 	}
 	hashed, begun := v.lists.get(p[1:][:len(b.AccessList)].RootOfNames())
@@ -26,6 +28,6 @@ func (v *Validator) digest(fork Fork, slot auction.Slot, p payload.Payload, b *s
 		go hashed()
 	}
 	digest.transactionsDigest, err = v.transactions.digest(slot, b.Transactions, false)
-	digest.accessList = hashed()
+	digest.accessList = hashed
 	return digest, err
 }

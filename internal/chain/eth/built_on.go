@@ -27,7 +27,7 @@ func (v *Validator) BuiltOn(trace SignedTrace, p payload.Payload, announced []*A
 	}
 	return max(0, slices.IndexFunc(announced, func(a *Attributes) bool {
 		frame, err := checkFrame(fork, b, trace, a)
-		return err == nil && frame.BlockHash(digest.trieRoot, a.ParentRoot, digest.accessList) == trace.BlockHash
+		return err == nil && frame.BlockHash(digest.trieRoot, a.ParentRoot, digest.accessList()) == trace.BlockHash
 	}))
 }
 

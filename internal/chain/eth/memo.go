@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
 // memo remembers what was worked out about pieces. When full it starts afresh,
@@ -29,6 +30,21 @@ func (m *memo[V]) get(name auction.Hash) (V, bool) {
 	defer m.mu.RUnlock()
 	entry, found := m.entries[name]
 	return entry.value, found
+}
+
+// getAll gives found each piece's position, and its value or nil. With one lock for all, their cache misses overlap.
+func (m *memo[V]) getAll(pieces []payload.Piece, found func(i int, value *V)) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	var value V
+	for i := range pieces {
+		if entry, known := m.entries[pieces[i].Name]; known {
+			value = entry.value
+			found(i, &value)
+		} else {
+			found(i, nil)
+		}
+	}
 }
 
 // names returns what was last put for a slot.

@@ -4,10 +4,8 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tollgate-relay/tollgate/internal/base/cores"
-	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/chain/frametx"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -77,12 +75,13 @@ type examiner func(transactions []payload.Piece, positions []int, facts []transa
 func (c *transactionChecker) facts(slot auction.Slot, transactions []payload.Piece, withSSZ bool, examine examiner) ([]transactionFacts, error) {
 	all := make([]transactionFacts, len(transactions))
 	var unknown []int
-	for i, transaction := range transactions {
-		var known bool
-		if all[i], known = c.known.get(transaction.Name); !known || withSSZ && all[i].sszRoot == (auction.Hash{}) {
+	c.known.getAll(transactions, func(i int, facts *transactionFacts) {
+		if facts == nil || withSSZ && facts.sszRoot == (auction.Hash{}) {
 			unknown = append(unknown, i)
+		} else {
+			all[i] = *facts
 		}
-	}
+	})
 	if err := examine(transactions, unknown, all, withSSZ); err != nil {
 		return nil, err
 	}
@@ -97,13 +96,13 @@ func (c *transactionChecker) facts(slot auction.Slot, transactions []payload.Pie
 
 // examineAll spreads the work over the cores.
 func examineAll(transactions []payload.Piece, positions []int, facts []transactionFacts, withSSZ bool) error {
-	var group errgroup.Group
-	group.SetLimit(cores.Count())
-	tasks := max(len(positions)/transactionsPerTask, min(len(positions)/4, cores.Count()), 1)
-	for task := range slices.Chunk(positions, len(positions)/tasks+1) {
-		group.Go(guard.Func(func() error { return examine(transactions, task, facts, withSSZ) }))
+	bytes := 0
+	for _, i := range positions {
+		bytes += len(transactions[i].Data)
 	}
-	return group.Wait()
+	count := max(len(positions)/transactionsPerTask, min(len(positions)/4, bytes/batchBytes, cores.Count()), 1)
+	tasks := slices.Collect(slices.Chunk(positions, len(positions)/count+1))
+	return cores.Share(len(tasks), func(i int) error { return examine(transactions, tasks[i], facts, withSSZ) })
 }
 
 // examine fills in the facts of the transactions at some positions.

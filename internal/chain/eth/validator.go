@@ -92,15 +92,16 @@ func (v *Validator) Summarise(trace SignedTrace, p payload.Payload, attributes *
 	if err = v.checkTypes(fork, &trace, digest, err); err != nil {
 		return nil, nil, err
 	}
-	if hash := frame.BlockHash(digest.trieRoot, attributes.ParentRoot, digest.accessList); hash != trace.BlockHash {
+	frame.Trace = trace // which has the wallet
+	// The bid is made while its list is still being hashed.
+	bid, unmade := newBid(attributes, registration, p, b, frame, digest.sszRoot)
+	if hash := frame.BlockHash(digest.trieRoot, attributes.ParentRoot, digest.accessList()); hash != trace.BlockHash {
 		return nil, nil, auction.Refuse(auction.BadPayload, "block hash %s does not match the payload, which hashes to %s", trace.BlockHash, hash).Because(auction.OtherHash)
 	}
 	if unproven, err = v.blobs.match(trace.Slot, b.Blobs, digest.versionedHashes); err != nil {
 		return nil, nil, err
 	}
-	frame.Trace = trace // which has the wallet
-	bid, err = newBid(attributes, registration, p, b, frame, digest.sszRoot)
-	return bid, unproven, err
+	return bid, unproven, unmade
 }
 
 // CheckBlobs verifies the proofs of a bid's new blobs, all at once. elsewhere may be nil.

@@ -267,3 +267,39 @@ func FuzzVerdictsPermit(f *testing.F) {
 		}
 	})
 }
+
+// trickle gives a few bytes at a time, and calls waiting first with how many it has given.
+type trickle struct {
+	encoded     []byte
+	given, step int
+	waiting     func(given int)
+}
+
+func (r *trickle) Read(into []byte) (int, error) {
+	if r.waiting(r.given); r.given == len(r.encoded) {
+		return 0, io.EOF
+	}
+	n := copy(into, r.encoded[r.given:min(r.given+r.step, len(r.encoded))])
+	r.given += n
+	return n, nil
+}
+
+func TestNoWholePieceWaitsForMoreOfItsUpload(t *testing.T) {
+	var pieces payload.Payload
+	ends := []int{4}
+	for i, size := range slices.Repeat([]int{0, 1, 500, 500, payload.RunBytes, 3, 137_264}, 3) {
+		pieces, ends = append(pieces, payload.NewPiece(bytes.Repeat([]byte{byte(i)}, size))), append(ends, ends[i]+4+size)
+	}
+	var encoded bytes.Buffer
+	require.NoError(t, stream.WriteUpload(&encoded, pieces, func(auction.Hash) bool { return false }))
+	for _, step := range []int{503, 9000, stream.ChunkBytes, 1 << 20} {
+		var arrived payload.Payload
+		read, err := stream.ReadUpload(&trickle{encoded: encoded.Bytes(), step: step, waiting: func(given int) {
+			whole, _ := slices.BinarySearch(ends[1:], given+1)
+			require.Len(t, arrived, whole)
+		}}, func(piece payload.Piece) { arrived = append(arrived, piece) })
+		require.NoError(t, err)
+		require.Equal(t, pieces.Root(), read.Root())
+		require.Equal(t, read, arrived)
+	}
+}

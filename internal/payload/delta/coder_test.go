@@ -130,6 +130,22 @@ func TestLongCodeAndDamagedListsComeBackExactly(t *testing.T) {
 	}
 }
 
+func TestAListThatIsCodedInPartsComesBackExactlyWhereverItIsDamaged(t *testing.T) {
+	random, s, coded := rand.New(rand.NewPCG(1, 1)), sender{}, 0
+	code := append([]byte{0xb9, 0xc0, 0}, storetest.NewBuilder(1).Pieces(1, 0xc000)[0].Data...)
+	contents := ethtest.AccessListOf(300_000, []uint64{1, 2, 3, 4, 5}, true)[4:]
+	for range 100 {
+		damaged := slices.Insert(slices.Clone(contents), payload.RunBytes+random.IntN(200_000), code[:random.IntN(2)*len(code)]...)
+		for range random.IntN(4) {
+			damaged[random.IntN(len(damaged))] = byte(random.Int())
+		}
+		if p, _ := s.send(t, 7, withContents(damaged)); p.IsDelta() {
+			coded++
+		}
+	}
+	require.Greater(t, coded, 80)
+}
+
 func FuzzCode(f *testing.F) {
 	small := ethtest.AccessListOf(900, []uint64{1, 2}, true)
 	f.Add(small, ethtest.AccessListOf(900, []uint64{3, 1}, true))

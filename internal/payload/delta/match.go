@@ -1,7 +1,6 @@
 package delta
 
 import (
-	"bytes"
 	"encoding/binary"
 	"iter"
 	"math/bits"
@@ -80,27 +79,36 @@ func keysOf(list []byte) iter.Seq2[int, []byte] {
 	}
 }
 
-// matcher walks a list and a source side by side, token by token. An index or a value that differs goes in the steps. A key
+// matcher walks a part of a list and a source side by side, token by token. An index or a value that differs goes in the steps. A key
 // that differs is looked up, and the walk goes on from where it is found. A new key goes in a new source, with all up to the next known one.
+// It only reads the memory, so several may run at once.
 type matcher struct {
 	*memory
 	list []byte
 	// done is how much of the list the steps make.
 	done  int
-	steps payload.StepWriter
+	steps []step
 	// The next token is expected at an offset in a source.
 	source, offset int
-	// used has the sources in the delta's order, and numbers has each one's place in that, plus one.
-	used    []int
-	numbers [payload.MaxSources]uint16
-	// fresh is the new source. While adding, the list from done on is to be added to it.
-	fresh  []byte
-	adding bool
+	// While adding, the list from done on is for a new source. newKeys are those in such bytes.
+	adding  bool
+	newKeys []span
+	// Matchers lie side by side, and must share no line of the cache.
+	_ [128]byte
 }
 
-// code returns a delta without its rest, and adds its new sources to the memory.
-func code(known *memory, list []byte) payload.Delta {
-	m := matcher{memory: known, list: list, source: known.oldest}
+type span struct{ from, to int32 }
+
+// step has a span of the list come from a place, which is nowhere if that is to be in a new source. The bytes since the last step's are its own.
+type step struct {
+	span
+	place int32
+}
+
+func spanOf(from, to int) span { return span{int32(from), int32(to)} } //nolint:gosec // below payload.MaxMade
+
+func (m *matcher) run(known *memory, list []byte) {
+	*m = matcher{memory: known, list: list, source: known.oldest, steps: m.steps[:0], newKeys: m.newKeys[:0]}
 	for at, end := range tokensOf(list) {
 		if end <= m.done {
 			m.offset += end - at
@@ -108,15 +116,7 @@ func code(known *memory, list []byte) payload.Delta {
 			m.take(at, end)
 		}
 	}
-	if m.stopAdding(len(list)); m.done < len(list) {
-		m.steps.Add(list[m.done:], 0, 0)
-	}
-	m.endSource()
-	d := payload.Delta{ListBytes: len(list), Steps: m.steps.Pieces()}
-	for _, source := range m.used {
-		d.Sources = append(d.Sources, m.sources[source])
-	}
-	return d
+	m.stopAdding(len(list))
 }
 
 func (m *matcher) take(at, end int) {
@@ -138,12 +138,11 @@ func (m *matcher) take(at, end int) {
 		return
 	}
 	if start := at - prefixBytes; !m.adding && start > m.done {
-		m.steps.Add(m.list[m.done:start], 0, 0)
 		m.done = start
 	}
 	m.adding = true
 	m.makeRoom(at, end)
-	m.index(m.list[at:end], m.next()+len(m.fresh)+max(at-m.done, 0))
+	m.newKeys = append(m.newKeys, spanOf(at, end))
 }
 
 // match copies a token, and all around it that is the same too, if it is where it is expected.
@@ -169,45 +168,29 @@ func (m *matcher) match(at, end int) bool {
 		last += size
 	}
 	if back = min(back, at-m.done); back+ahead >= leastCopy {
-		m.copy(at-back, at+ahead, m.source, m.offset-back)
+		m.copy(at-back, at+ahead, m.source*payload.RunBytes+m.offset-back)
 	}
 	m.offset += end - at
 	return true
 }
 
-// copy has the list from one place to another come from a source.
-func (m *matcher) copy(from, to, source, offset int) {
-	if m.numbers[source] == 0 {
-		m.used = append(m.used, source)
-		m.numbers[source] = uint16(len(m.used))
-	}
-	m.steps.Add(m.list[m.done:from], int(m.numbers[source]-1)*payload.RunBytes+offset, to-from)
-	m.done = to
+func (m *matcher) copy(from, to, place int) {
+	m.steps, m.done = append(m.steps, step{spanOf(from, to), int32(place)}), to //nolint:gosec // below places
 }
 
-// makeRoom starts another source if a token would not fit the new one.
+// makeRoom ends a stretch of new bytes before a token would make it longer than the longest token, so that each fits a source that is half full.
 func (m *matcher) makeRoom(at, end int) {
-	if len(m.fresh)+end-m.done > payload.RunBytes-prefixBytes {
+	if end-m.done > maxToken {
 		m.stopAdding(at)
-		m.endSource()
 		m.adding = true
 	}
 }
 
 func (m *matcher) stopAdding(at int) {
 	if m.adding && at > m.done {
-		offset := len(m.fresh)
-		m.fresh = append(m.fresh, m.list[m.done:at]...)
-		m.copy(m.done, at, m.next()/payload.RunBytes, offset)
+		m.copy(m.done, at, nowhere)
 	}
 	m.adding = false
-}
-
-func (m *matcher) endSource() {
-	if len(m.fresh) > 0 {
-		m.add(payload.NewPiece(bytes.Clone(m.fresh)))
-		m.fresh = m.fresh[:0]
-	}
 }
 
 func commonPrefix(a, b []byte) (n int) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"hash/crc32"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +21,9 @@ type appender struct {
 	file   vfs.File
 	offset int64 // of the buffer in the file
 	err    error
+	// sum is a CRC-32C up to summed in the buffer. One call for many small pieces is several times as fast as one for each.
+	sum    uint32
+	summed int
 }
 
 func newAppender() *appender {
@@ -50,11 +54,19 @@ func (a *appender) write(data []byte) {
 	}
 }
 
+// checksum returns the sum so far, and goes on from another.
+func (a *appender) checksum(next uint32) (sum uint32) {
+	sum = crc32.Update(a.sum, castagnoli, a.buffer[a.summed:])
+	a.sum, a.summed = next, len(a.buffer)
+	return sum
+}
+
 func (a *appender) flush() {
+	a.sum = a.checksum(0)
 	if a.err == nil {
 		_, a.err = a.file.WriteAt(a.buffer, a.offset)
 	}
-	a.offset, a.buffer = a.offset+int64(len(a.buffer)), a.buffer[:0]
+	a.offset, a.buffer, a.summed = a.offset+int64(len(a.buffer)), a.buffer[:0], 0
 }
 
 func (a *appender) finish() error {

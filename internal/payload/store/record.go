@@ -39,22 +39,23 @@ func wholeBlocks(size uint32) uint32 { return size + -size%blockSize }
 func (p *pack) appendRecord(out *appender, e *entry, fresh payload.Payload, extents []extent) (value []byte) {
 	add := func(data []byte) {
 		out.write(data)
-		p.checksum = crc32.Update(p.checksum, castagnoli, data)
 		p.size += uint32(len(data))
 	}
+	out.checksum(p.checksum)
 	manifest := appendManifest(make([]byte, 0, 4*len(extents)), extents)
 	add(binary.BigEndian.AppendUint32(nil, uint32(fresh.Size()+len(manifest))))
 	for _, piece := range fresh {
 		add(piece.Data)
 	}
 	add(manifest)
-	e.Place = place{Pack: p.id, Start: p.placed, Manifest: p.size - uint32(len(manifest)), End: p.size, Checksum: p.checksum}
-	p.placed, p.checksum = p.size, 0
+	e.Place = place{Pack: p.id, Start: p.placed, Manifest: p.size - uint32(len(manifest)), End: p.size, Checksum: out.checksum(0)}
+	p.placed = p.size
 
 	tagged := slices.Concat(e.key()[:1], e.value())
 	add(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(tagged))), crc32.Checksum(tagged, castagnoli)))
 	add(tagged)
 	add(zeros[:wholeBlocks(p.size)-p.size])
+	p.checksum = out.checksum(0)
 	return tagged[1:]
 }
 
