@@ -4,7 +4,6 @@ import (
 	"os"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,14 +31,13 @@ func (a *alarm) set(wait time.Duration) {
 	})
 }
 
-// wait returns true when the alarm rings, and false once it is closed.
-func (a *alarm) wait() bool {
-	return a.raw.Read(func(fd uintptr) (rang bool) {
-		// A read that Go's scheduler is told of wakes its monitor thread.
-		var rings uint64
-		_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&rings)), unsafe.Sizeof(rings)) //nolint:gosec // for the kernel
-		return errno != unix.EAGAIN
-	}) == nil
+// each calls ring whenever the alarm rings, and perhaps at other times, until it is closed.
+// Go's poller reports each ring by itself, so the count of rings is never read.
+func (a *alarm) each(ring func()) {
+	_ = a.raw.Read(func(uintptr) (done bool) {
+		ring()
+		return false
+	})
 }
 
 func (a *alarm) close() error { return a.file.Close() }

@@ -14,13 +14,15 @@ func newAlarm() (*alarm, error) { return &alarm{time.NewTimer(0), make(chan stru
 // set replaces any earlier setting.
 func (a *alarm) set(wait time.Duration) { a.timer.Reset(wait) }
 
-// wait returns true when the alarm rings, and false once it is closed.
-func (a *alarm) wait() bool {
-	select {
-	case <-a.timer.C:
-		return true
-	case <-a.closed:
-		return false
+// each calls ring whenever the alarm rings, until it is closed.
+func (a *alarm) each(ring func()) {
+	for {
+		select {
+		case <-a.timer.C:
+			ring()
+		case <-a.closed:
+			return
+		}
 	}
 }
 

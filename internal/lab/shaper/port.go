@@ -1,11 +1,11 @@
 package shaper
 
 import (
-	"container/heap"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,9 +32,9 @@ type port struct {
 
 	mu          sync.Mutex
 	random      *rand.Rand
-	held        trains
+	held        trains   // on their way to the interface
+	entered     []*train // in its queue, in order
 	heldBytes   int
-	sequence    uint64
 	lastDue     map[roster.RelayID]time.Time // keeps each sender's packets in order
 	alarmAt     time.Time                    // zero when the alarm is off
 	writer      *udp.Writer
@@ -42,9 +42,8 @@ type port struct {
 	socketDrops uint32
 	lateness    histogram
 	// Reused between calls.
-	links   []*link
-	leaving []*train
-	runs    []udp.Run
+	links []*link
+	runs  []udp.Run
 }
 
 func openPort(s *Shaper, relay Relay, target *net.UDPAddr, seed uint64) (*port, error) {
@@ -143,9 +142,8 @@ func (p *port) hold(from roster.RelayID, run udp.Run, arrived time.Time) {
 			lastDue = due
 		}
 		if current == nil || lastDue.Sub(current.due) > tick {
-			p.sequence++
-			current = newTrain(lastDue, p.sequence, run.PacketSize, len(run.Data))
-			heap.Push(&p.held, current)
+			current = newTrain(lastDue, run.PacketSize, len(run.Data))
+			p.held.add(current)
 		}
 		current.data = append(current.data, packet...)
 		p.heldBytes += len(packet)
@@ -176,54 +174,57 @@ func (p *port) cross(size int, at time.Time) (passed time.Time, ok bool) {
 }
 
 func (p *port) forwardOnTime() {
-	for p.alarm.wait() {
+	p.alarm.each(func() {
 		p.mu.Lock()
+		defer p.mu.Unlock()
 		p.alarmAt = time.Time{}
 		p.forward()
-		p.mu.Unlock()
-	}
+	})
 }
 
 // forward sends what is due, and sets the alarm for the rest.
 func (p *port) forward() {
 	now := time.Now()
-	p.leaving, p.runs = p.leaving[:0], p.runs[:0]
-	for len(p.held) > 0 && !p.held[0].due.After(now) {
-		next, _ := heap.Pop(&p.held).(*train)
-		if !p.enter(next) {
-			continue
+	for next := p.held.takeDue(now); next != nil; next = p.held.takeDue(now) {
+		p.enter(next)
+	}
+	p.runs = p.runs[:0]
+	for _, next := range p.entered {
+		late := now.Sub(next.due)
+		if late < 0 {
+			p.wakeIn(max(-late, tick), now)
+			break
 		}
-		p.lateness.add(now.Sub(next.due))
-		p.stats.LatenessMax = max(p.stats.LatenessMax, now.Sub(next.due))
-		p.leaving = append(p.leaving, next)
+		p.lateness.add(late)
+		p.stats.LatenessMax = max(p.stats.LatenessMax, late)
 		p.runs = append(p.runs, udp.Run{Data: next.data, PacketSize: next.packetSize, Addr: p.target})
 	}
-	if len(p.held) > 0 {
-		p.wakeIn(max(p.held[0].due.Sub(now), tick), now)
+	if wait, some := p.held.untilNext(now); some {
+		p.wakeIn(max(wait, tick), now)
 	}
 	p.stats.Overflow += uint64(p.writer.Write(p.runs...))
-	for _, sent := range p.leaving {
-		p.heldBytes -= len(sent.data)
-		sent.recycle()
+	for _, sent := range p.entered[:len(p.runs)] {
+		p.release(sent)
+	}
+	p.entered = slices.Delete(p.entered, 0, len(p.runs))
+}
+
+// enter puts a train in the queue of the relay's interface. It joins that
+// as it arrives, and not when it was sent, since other links are shorter.
+func (p *port) enter(arrived *train) {
+	packets := packetsIn(udp.Run{Data: arrived.data, PacketSize: arrived.packetSize})
+	var fits bool
+	if arrived.due, fits = p.in.transmit(len(arrived.data)+int(packets)*packetOverhead, arrived.due); fits {
+		p.entered = append(p.entered, arrived)
+	} else {
+		p.stats.Congested += packets
+		p.release(arrived)
 	}
 }
 
-// enter reports whether a train is through the relay's interface. One that has only just
-// reached it joins its queue now, and not when it was sent, since other links are shorter.
-func (p *port) enter(arrived *train) bool {
-	if arrived.entered || p.in.BitsPerSecond == 0 {
-		return true
-	}
-	packets := packetsIn(udp.Run{Data: arrived.data, PacketSize: arrived.packetSize})
-	arrived.due, arrived.entered = p.in.transmit(len(arrived.data)+int(packets)*packetOverhead, arrived.due)
-	if arrived.entered {
-		heap.Push(&p.held, arrived)
-	} else {
-		p.stats.Congested += packets
-		p.heldBytes -= len(arrived.data)
-		arrived.recycle()
-	}
-	return false
+func (p *port) release(t *train) {
+	p.heldBytes -= len(t.data)
+	t.recycle()
 }
 
 func (p *port) wakeIn(wait time.Duration, now time.Time) {

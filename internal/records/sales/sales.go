@@ -137,6 +137,9 @@ func (f Folder) earlier() map[string]delivery.KeptSale {
 	sales := map[string]delivery.KeptSale{}
 	files, _ := os.ReadDir(string(f)) // there may be no folder
 	for _, file := range files {
+		if file.Name() == fileName {
+			continue
+		}
 		var sale delivery.KeptSale
 		path := filepath.Join(string(f), file.Name())
 		if text, err := os.ReadFile(path); err == nil && json.Unmarshal(text, &sale) == nil {
