@@ -1,6 +1,7 @@
 package payload
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -15,29 +16,21 @@ type Made struct {
 	cut Payload
 }
 
-// A few runs are named at once while someone waits for them, and otherwise enough to fill the hash's lanes.
-const fewRuns, manyRuns, manyCuts = 4, 16, 256
-
-// Make follows the steps, and then the cuts. It tells of the pieces as it goes, a few at a time.
+// Make follows the steps, and then the cuts. It tells of each piece as soon as it has it.
 func (d Delta) Make(run, cut func(Piece)) (made Made, ok bool) {
-	runs := Namer{Pieces: make(Payload, 0, d.listPieces()), Named: run}
-	cuts := Namer{Pieces: make(Payload, 0, min(d.Cuts.Size()/2, MaxPieces)), Named: func(piece Piece) {
-		if piece.Data != nil {
-			cut(piece)
-		}
-	}}
-	ok = d.follow(make([]byte, min(d.ListBytes, RunBytes)), func(data []byte, next int) []byte {
-		if runs.Add(Piece{Data: data}); len(runs.Pieces)%fewRuns == 0 || next == 0 {
-			runs.Flush()
-		}
+	made.runs, made.cut = make(Payload, 0, d.listPieces()), make(Payload, 0, min(d.Cuts.Size()/2, MaxPieces))
+	return made, d.follow(make([]byte, min(d.ListBytes, RunBytes)), func(data []byte, next int) []byte {
+		made.runs = append(made.runs, NewPiece(data))
+		run(made.runs[len(made.runs)-1])
 		return make([]byte, next)
 	}) && d.cut(func(data []byte) {
-		if cuts.Add(Piece{Data: data}); len(cuts.Pieces)%manyCuts == 0 {
-			cuts.Flush()
+		var piece Piece
+		if data != nil {
+			piece = NewPiece(data)
+			cut(piece)
 		}
+		made.cut = append(made.cut, piece)
 	})
-	cuts.Flush()
-	return Made{runs.Pieces, cuts.Pieces}, ok
 }
 
 // Join returns the payload that a delta stands for, given its rest.
@@ -69,13 +62,7 @@ func (p Payload) Expand() (Payload, error) {
 	return nil, ErrBadDelta
 }
 
-// rootRoom is where a delta's pieces wait to be named together.
-type rootRoom struct {
-	runs   [manyRuns][RunBytes]byte
-	pieces [manyCuts]Piece
-}
-
-var rootRooms = sync.Pool{New: func() any { return new(rootRoom) }}
+var spareRuns = sync.Pool{New: func() any { return new([RunBytes]byte) }}
 
 // deltaRoot keeps nothing that it makes. A malformed delta has the root of its own pieces, which is no valid bid's.
 func (p Payload) deltaRoot() auction.Hash {
@@ -83,34 +70,22 @@ func (p Payload) deltaRoot() auction.Hash {
 	if !ok {
 		return p.RootOfNames()
 	}
-	room, _ := rootRooms.Get().(*rootRoom)
-	defer rootRooms.Put(room)
-	names, rest, enough, waiting := newRootHasher(), d.Rest[1:], true, Payload(room.pieces[:0])
-	flush := func() {
-		waiting.NameAll()
-		for i := range waiting {
-			names.add(waiting[i].Name)
-		}
-		clear(waiting)
-		waiting = waiting[:0]
-	}
+	room, _ := spareRuns.Get().(*[RunBytes]byte)
+	defer spareRuns.Put(room)
+	names, rest, enough := newRootHasher(), d.Rest[1:], true
 	names.add(d.Rest[0].Name)
-	ok = d.follow(room.runs[0][:min(d.ListBytes, RunBytes)], func(run []byte, next int) []byte {
-		if waiting = append(waiting, Piece{Data: run}); len(waiting) == manyRuns {
-			flush()
-		}
-		return room.runs[len(waiting)][:next]
+	ok = d.follow(room[:min(d.ListBytes, RunBytes)], func(run []byte, next int) []byte {
+		names.add(sha256.Sum256(run))
+		return room[:next]
 	}) && d.cut(func(data []byte) {
 		if data != nil {
-			waiting = append(waiting, Piece{Data: data})
+			names.add(sha256.Sum256(data))
 		} else if enough = len(rest) > 0; enough {
-			waiting, rest = append(waiting, Piece{Name: rest[0].Name}), rest[1:]
-		}
-		if len(waiting) == manyCuts {
-			flush()
+			names.add(rest[0].Name)
+			rest = rest[1:]
 		}
 	})
-	if flush(); !ok || !enough {
+	if !ok || !enough {
 		return p.RootOfNames()
 	}
 	for i := range rest {

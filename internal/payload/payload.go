@@ -7,7 +7,7 @@ import (
 	"encoding/binary"
 	"hash"
 
-	"github.com/tollgate-relay/tollgate/internal/base/hashes"
+	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
@@ -45,13 +45,27 @@ func (p *Piece) AnswersTo(name auction.Hash) bool {
 // Payload is a whole submission. Package eth decides where it is cut.
 type Payload []Piece
 
-// NameAll names the pieces that have data and no name. That is several times as fast as NewPiece for each.
+// namingTask is enough bytes to be worth another core's waking.
+const namingTask = 128 << 10
+
+// NameAll names the pieces that have no name, on several cores. It is for a whole payload that someone waits for.
 func (p Payload) NameAll() {
-	hashes.SHA256(len(p), func(i int) ([]byte, *[32]byte) {
-		if p[i].Data == nil || p[i].Name != (auction.Hash{}) {
-			return nil, nil
+	starts, bytes := []int{0}, 0
+	for i := range p {
+		if p[i].Name == (auction.Hash{}) {
+			bytes += len(p[i].Data)
 		}
-		return p[i].Data, (*[32]byte)(&p[i].Name)
+		if bytes >= namingTask || i == len(p)-1 {
+			starts, bytes = append(starts, i+1), 0
+		}
+	}
+	_ = cores.Share(len(starts)-1, func(task int) error { // which cannot fail
+		for i := starts[task]; i < starts[task+1]; i++ {
+			if p[i].Name == (auction.Hash{}) {
+				p[i].Name = sha256.Sum256(p[i].Data)
+			}
+		}
+		return nil
 	})
 }
 

@@ -8,6 +8,9 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/base/guard"
 )
 
+// mostSharing keeps the waking of cores cheap beside work of a millisecond or two.
+const mostSharing = 8
+
 // Share does the tasks with numbers below count, and returns the error of the first that fails or panics.
 // Its caller takes every task that no other core has begun, so it never waits for one to be free.
 func Share(count int, task func(i int) error) error {
@@ -21,7 +24,7 @@ func Share(count int, task func(i int) error) error {
 			left.Done()
 		}
 	}
-	for range min(count, Count()) - 1 {
+	for range min(count, Count(), mostSharing) - 1 {
 		go work()
 	}
 	work()

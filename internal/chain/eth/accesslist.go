@@ -3,6 +3,8 @@ package eth
 import (
 	"sync"
 
+	"github.com/ethereum/go-ethereum/crypto"
+
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -24,7 +26,7 @@ func (v *Validator) digest(fork Fork, slot auction.Slot, p payload.Payload, b *s
 	}
 	hashed, begun := v.lists.get(p[1:][:len(b.AccessList)].RootOfNames())
 	if !begun {
-		hashed = sync.OnceValue(func() auction.Hash { return keccakOf(b.AccessList) })
+		hashed = sync.OnceValue(func() auction.Hash { return auction.Hash(crypto.Keccak256Hash(b.AccessList...)) })
 		go hashed()
 	}
 	digest.transactionsDigest, err = v.transactions.digest(slot, b.Transactions, false)

@@ -1,6 +1,8 @@
 package eth
 
 import (
+	"github.com/ethereum/go-ethereum/crypto"
+
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -21,7 +23,7 @@ func FindRoot(fork Fork, p payload.Payload, roots []auction.Hash) (none auction.
 		transactions[i] = piece.Data
 	}
 	trie := TransactionsTrie(TrieLeaves(transactions), func(i int) []byte { return transactions[i] })
-	accessList := keccakOf(b.AccessList)
+	accessList := auction.Hash(crypto.Keccak256Hash(b.AccessList...))
 	for _, root := range roots {
 		if frame.BlockHash(trie, root, accessList) == frame.Trace.BlockHash {
 			return root, nil

@@ -71,22 +71,9 @@ func TestKeccakAgreesWithGoEthereum(t *testing.T) {
 	for _, message := range messages {
 		_, _ = source.Read(message)
 	}
-	for _, count := range []int{0, 1, 3, 4, 5, 7, 8, 9, len(messages)} {
-		require.Equal(t, keccakInFour(messages[:count]), keccakAll(messages[:count]))
+	for _, count := range []int{0, 1, 3, 4, 5, len(messages)} {
 		for i, hash := range keccakAll(messages[:count]) {
 			require.Equal(t, auction.Hash(crypto.Keccak256Hash(messages[i])), hash, "%d bytes", len(messages[i]))
-		}
-	}
-}
-
-func TestALongKeccakAgreesHoweverItsMessageIsCut(t *testing.T) {
-	source := rand.NewChaCha8([32]byte{})
-	dice, message := rand.New(source), make([]byte, 200_000)
-	_, _ = source.Read(message)
-	for size := range 3 * keccakRate {
-		cut := dice.IntN(size + 1)
-		for _, parts := range [][][]byte{{message[:size]}, {message[:cut], nil, message[cut:size]}, {message[:cut], message[size:], message[:size]}} {
-			require.Equal(t, auction.Hash(crypto.Keccak256Hash(parts...)), keccakOf(parts), "%d bytes", size)
 		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/ethereum/go-ethereum/crypto"
+
 	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -26,7 +28,7 @@ type HeadStart struct {
 	mu                 sync.Mutex
 	list, transactions line
 	runs               payload.Payload
-	keccak             longHasher
+	keccak             crypto.KeccakState
 	finished           atomic.Bool
 }
 
@@ -58,7 +60,7 @@ func (l *line) start() {
 
 // HeadStart begins one payload.
 func (v *Validator) HeadStart(slot auction.Slot) *HeadStart {
-	h := &HeadStart{validator: v, slot: slot, keccak: newLongHasher()}
+	h := &HeadStart{validator: v, slot: slot, keccak: crypto.NewKeccakState()}
 	h.list.work, h.transactions.work = h.hashRuns, h.examine
 	return h
 }
@@ -82,7 +84,7 @@ func (h *HeadStart) Transaction(piece payload.Piece) {
 
 func (h *HeadStart) hashRuns(runs payload.Payload) {
 	for _, run := range runs {
-		_, _ = h.keccak.Write(run.Data) // never fails
+		h.keccak.Write(run.Data)
 	}
 }
 

@@ -5,84 +5,64 @@ import (
 
 	"github.com/cloudflare/circl/simd/keccakf1600"
 
-	"github.com/tollgate-relay/tollgate/internal/base/hashes"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
 const (
-	mostKeccakLanes = 8
-	keccakWords     = 25
-	keccakRate      = 136 // bytes absorbed by each permutation of Keccak-256
+	keccakLanes = 4
+	keccakWords = 25
+	keccakRate  = 136 // bytes absorbed by each permutation of Keccak-256
 )
 
-// keccakAll returns each message's Keccak-256. It hashes four or eight at a time with vector instructions.
+// keccakAll returns each message's Keccak-256. It hashes four at a time with vector
+// instructions, and gives a lane the next message as soon as it has finished one.
 func keccakAll(messages [][]byte) []auction.Hash {
-	if permute := hashes.WideKeccak(); permute != nil {
-		return keccakIn(make([]uint64, mostKeccakLanes*keccakWords), permute, messages)
-	}
-	return keccakInFour(messages)
-}
-
-func keccakInFour(messages [][]byte) []auction.Hash {
+	hashes := make([]auction.Hash, len(messages))
 	state := new(keccakf1600.StateX4)
-	return keccakIn(state.Initialize(false), func([]uint64) { state.Permute() }, messages)
-}
-
-// keccakIn takes states whose words are interleaved, and gives a lane the next message as soon as it has finished one.
-func keccakIn(words []uint64, permute func(words []uint64), messages [][]byte) []auction.Hash {
-	sums, width := make([]auction.Hash, len(messages)), len(words)/keccakWords
-	var lanes [mostKeccakLanes]struct {
+	words := state.Initialize(false) // word i of a lane is at keccakLanes*i + lane
+	var lanes [keccakLanes]struct {
 		rest   []byte
-		sum    *auction.Hash // nil while the lane is free
+		hash   *auction.Hash // nil while the lane is free
 		padded bool
 	}
 	for started, finished := 0, 0; finished < len(messages); {
-		for i := range width {
+		for i := range lanes {
 			lane := &lanes[i]
-			if lane.sum == nil && started < len(messages) {
-				lane.rest, lane.sum = messages[started], &sums[started]
+			if lane.hash == nil && started < len(messages) {
+				lane.rest, lane.hash = messages[started], &hashes[started]
 				started++
-				for at := i; at < len(words); at += width {
-					words[at] = 0
+				for word := range keccakWords {
+					words[keccakLanes*word+i] = 0
 				}
 			}
-			if lane.sum != nil {
-				lane.rest, lane.padded = absorb(words[i:], width, lane.rest)
+			if lane.hash != nil {
+				lane.rest, lane.padded = absorb(words[i:], lane.rest)
 			}
 		}
-		permute(words)
-		for i := range width {
-			if lane := &lanes[i]; lane.sum != nil && lane.padded {
-				for word := range len(lane.sum) / 8 {
-					binary.LittleEndian.PutUint64(lane.sum[8*word:], words[width*word+i])
+		state.Permute()
+		for i := range lanes {
+			if lane := &lanes[i]; lane.hash != nil && lane.padded {
+				for word := range len(lane.hash) / 8 {
+					binary.LittleEndian.PutUint64(lane.hash[8*word:], words[keccakLanes*word+i])
 				}
-				lane.sum = nil
+				lane.hash = nil
 				finished++
 			}
 		}
 	}
-	return sums
+	return hashes
 }
 
 // absorb mixes a message's next block into a lane. A short block is the last, and is padded.
-func absorb(lane []uint64, width int, message []byte) (rest []byte, padded bool) {
-	if len(message) < keccakRate {
-		last := lastKeccakBlock(message)
-		mixIn(lane, width, &last)
-		return nil, true
+func absorb(lane []uint64, message []byte) (rest []byte, padded bool) {
+	var block [keccakRate]byte
+	size := copy(block[:], message)
+	if padded = size < keccakRate; padded {
+		block[size] = 0x01
+		block[keccakRate-1] |= 0x80
 	}
-	mixIn(lane, width, (*[keccakRate]byte)(message))
-	return message[keccakRate:], false
-}
-
-func lastKeccakBlock(end []byte) (block [keccakRate]byte) {
-	block[copy(block[:], end)] = 0x01
-	block[keccakRate-1] |= 0x80
-	return block
-}
-
-func mixIn(lane []uint64, width int, block *[keccakRate]byte) {
-	for at := range keccakRate / 8 {
-		lane[width*at] ^= binary.LittleEndian.Uint64(block[8*at:])
+	for word := range keccakRate / 8 {
+		lane[keccakLanes*word] ^= binary.LittleEndian.Uint64(block[8*word:])
 	}
+	return message[size:], padded
 }

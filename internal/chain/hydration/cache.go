@@ -100,9 +100,8 @@ func (c *Cache) Pieces(b *Bid) (payload.Payload, error) {
 			return nil, err
 		}
 		for _, run := range runs {
-			pieces = append(pieces, payload.Piece{Data: run})
+			pieces = append(pieces, payload.NewPiece(run))
 		}
-		pieces.NameAll()
 	}
 	return submission.Checked(slices.Concat(pieces, items[Transaction], items[Blob]), len(items[Blob]))
 }

@@ -12,15 +12,13 @@ const (
 	// trustedBytes is the most that is allocated on a sender's word, before
 	// the bytes arrive. It covers a blob with its proofs.
 	trustedBytes = 256 << 10
-	// readAheadBytes spares pieces a read each, and lets several be named together.
-	readAheadBytes = 64 << 10
+	// readAheadBytes spares small pieces a read each. Large ones bypass it.
+	readAheadBytes = 32 << 10
 )
 
 // input has a submission's bytes.
 type input interface {
 	Peek(size int) ([]byte, error)
-	// Buffered is how much can be taken with no wait.
-	Buffered() int
 	take(size int) ([]byte, error)
 	// nextBlob returns bytes that the following call may overwrite.
 	nextBlob() ([]byte, error)
@@ -43,7 +41,6 @@ func (m *inMemory) take(size int) ([]byte, error) {
 	return data, err
 }
 
-func (m *inMemory) Buffered() int             { return len(*m) }
 func (m *inMemory) nextBlob() ([]byte, error) { return m.take(blobSize) }
 func (m *inMemory) rest() ([]byte, error)     { return m.take(min(len(*m), payload.MaxBytes)) }
 

@@ -17,7 +17,9 @@ func SplitSSZ(fork Fork, body []byte) (payload.Payload, error) {
 
 // SplitSSZ spares the hashing of the blobs that it remembers.
 func (r *RecentBlobs) SplitSSZ(fork Fork, body []byte) (payload.Payload, error) {
-	return (&reader{fork: fork, from: new(inMemory(body)), recent: r}).submission(nil)
+	pieces, err := (&reader{fork: fork, from: new(inMemory(body)), recent: r, namesLater: true}).submission(nil)
+	pieces.NameAll()
+	return pieces, err
 }
 
 // ReadSSZ cuts an SSZ submission into pieces that have memory of their own, and hashes each while the next is arriving.
@@ -70,9 +72,16 @@ type reader struct {
 	recent  *RecentBlobs
 	arrived func(payload.Piece)
 	err     error
+	// namesLater leaves all but the blobs for NameAll.
+	namesLater bool
 }
 
-func (r *reader) piece(data []byte) payload.Piece { return r.passOn(payload.NewPiece(data)) }
+func (r *reader) piece(data []byte) payload.Piece {
+	if r.namesLater {
+		return payload.Piece{Data: data}
+	}
+	return r.passOn(payload.NewPiece(data))
+}
 
 func (r *reader) passOn(piece payload.Piece) payload.Piece {
 	if r.err == nil && r.arrived != nil {
@@ -136,20 +145,9 @@ func (r *reader) transactions(size int) {
 	}
 	_, sizes := r.open("transactions", allVariable(count), size)
 	r.pieces = slices.Grow(r.pieces, len(sizes)+len(sizes)/8) // with room for the usual list and blobs
-	r.pieces = append(r.pieces, r.takePieces(nil, sizes)...)
-}
-
-// takePieces follows some that are read already with more of the given sizes. Those that arrive together are named together.
-func (r *reader) takePieces(read payload.Payload, sizes []int) payload.Payload {
-	pieces := payload.Namer{Pieces: slices.Grow(read, len(sizes)), Named: func(piece payload.Piece) { r.passOn(piece) }}
 	for _, size := range sizes {
-		if r.from.Buffered() < size {
-			pieces.Flush()
-		}
-		pieces.Add(payload.Piece{Data: r.take(size)})
+		r.pieces = append(r.pieces, r.piece(r.take(size)))
 	}
-	pieces.Flush()
-	return pieces.Pieces
 }
 
 // accessList puts the list's pieces before the transactions', which it follows in SSZ.
@@ -158,11 +156,11 @@ func (r *reader) accessList(size int) {
 	if r.err == nil && rlpListSize(run) != size {
 		r.err = errNotAList
 	}
-	var sizes []int
+	runs := payload.Payload{r.piece(run)}
 	for left := size - accessListRun; left > 0 && r.err == nil; left -= accessListRun {
-		sizes = append(sizes, min(left, accessListRun))
+		runs = append(runs, r.piece(r.take(min(left, accessListRun))))
 	}
-	r.pieces = slices.Insert(r.pieces, 1, r.takePieces(payload.Payload{{Data: run}}, sizes)...)
+	r.pieces = slices.Insert(r.pieces, 1, runs...)
 }
 
 // blobs reads a blobs bundle, but for the last few if they are known: it has only foreseen those.

@@ -23,8 +23,8 @@ const skipped, skippedRun, halfName = math.MaxUint32, 1 << 31, len(auction.Hash{
 // ChunkBytes is the most of an upload that a bid's header waits behind.
 const ChunkBytes = 64 << 10
 
-// readAheadBytes takes a chunk in one read, after a name that the last one cut short.
-const readAheadBytes = ChunkBytes + len(auction.Hash{})
+// readers take a chunk in one read, after a name that the last one cut short. Each read is a hand-over between two goroutines.
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, ChunkBytes+len(auction.Hash{})) }}
 
 // usualPieces is as many as a count alone is given room for.
 const usualPieces = 2048
@@ -106,74 +106,56 @@ func (c *chunker) flush() error {
 
 // ReadUpload decodes an upload and hashes the pieces in it. Skipped pieces have
 // nil Data, and a name that may be cut to half. An upload past the limits gets an *auction.Refusal.
-// arrived, unless nil, is given each piece that has been read, even one that is skipped, before any wait for more.
-func ReadUpload(from io.Reader, arrived func(payload.Piece)) (payload.Payload, error) {
-	pieces := &payload.Namer{Named: arrived}
-	r, _ := readers.Get().(*bufio.Reader)
-	r.Reset(flushFirst{from, pieces})
-	err := readUpload(r, pieces)
-	r.Reset(nil)
-	readers.Put(r)
-	if pieces.Flush(); err != nil {
-		return nil, err
+// arrived, unless nil, is given each piece as soon as it has been read, even one that is skipped.
+func ReadUpload(from io.Reader, arrived func(payload.Piece)) (pieces payload.Payload, err error) {
+	if arrived == nil {
+		arrived = func(payload.Piece) {}
 	}
-	return pieces.Pieces, nil
-}
-
-var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readAheadBytes) }}
-
-// flushFirst has each chunk's pieces named together.
-type flushFirst struct {
-	from   io.Reader
-	pieces *payload.Namer
-}
-
-func (f flushFirst) Read(into []byte) (int, error) {
-	f.pieces.Flush()
-	return f.from.Read(into)
-}
-
-func readUpload(r *bufio.Reader, pieces *payload.Namer) error {
+	r, _ := readers.Get().(*bufio.Reader)
+	r.Reset(from)
+	defer func() { r.Reset(nil); readers.Put(r) }()
 	count, err := readNumber(r)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if count > payload.MaxPieces {
-		return auction.Refuse(auction.TooLarge, "upload has %d pieces, the limit is %d", count, payload.MaxPieces)
+		return nil, auction.Refuse(auction.TooLarge, "upload has %d pieces, the limit is %d", count, payload.MaxPieces)
 	}
-	pieces.Pieces = make(payload.Payload, 0, min(count, usualPieces))
-	for room := payload.MaxBytes; len(pieces.Pieces) < int(count); {
+	room, pieces := payload.MaxBytes, make(payload.Payload, 0, min(count, usualPieces))
+	for len(pieces) < int(count) {
 		size, err := readNumber(r)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if size > skippedRun && size-skippedRun <= count-uint32(len(pieces.Pieces)) {
-			if err := readRun(r, pieces, size-skippedRun); err != nil {
-				return err
+		if size > skippedRun && size-skippedRun <= count-uint32(len(pieces)) {
+			if pieces, err = readRun(r, pieces, size-skippedRun, arrived); err != nil {
+				return nil, err
 			}
 			continue
 		}
 		piece, err := readPiece(r, size, room)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		pieces.Add(piece)
+		arrived(piece)
 		room -= len(piece.Data)
+		pieces = append(pieces, piece)
 	}
-	return nil
+	return pieces, nil
 }
 
-func readRun(r *bufio.Reader, pieces *payload.Namer, count uint32) error {
+func readRun(r *bufio.Reader, pieces payload.Payload, count uint32, arrived func(payload.Piece)) (payload.Payload, error) {
 	for range count {
 		half, err := next(r, halfName)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		var piece payload.Piece
 		copy(piece.Name[:], half)
-		pieces.Add(piece)
+		arrived(piece)
+		pieces = append(pieces, piece)
 	}
-	return nil
+	return pieces, nil
 }
 
 func readPiece(r *bufio.Reader, size uint32, room int) (piece payload.Piece, err error) {
@@ -185,8 +167,8 @@ func readPiece(r *bufio.Reader, size uint32, room int) (piece payload.Piece, err
 	if int64(size) > int64(room) {
 		return piece, auction.Refuse(auction.TooLarge, "upload is over the limit of %d bytes", payload.MaxBytes)
 	}
-	piece.Data, err = submission.ReadBytes(r, int(size))
-	return piece, err
+	data, err := submission.ReadBytes(r, int(size))
+	return payload.NewPiece(data), err
 }
 
 func readNumber(r *bufio.Reader) (uint32, error) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"sync"
 
-	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -19,9 +18,7 @@ func code(known *memory, list []byte) payload.Delta {
 	matchers, _ := spareMatchers.Get().(*[maxParts]matcher)
 	defer spareMatchers.Put(matchers)
 	parts := partsOf(list)
-	if err := cores.Share(len(parts), func(i int) error { matchers[i].run(known, parts[i]); return nil }); err != nil {
-		panic(err) // for the Coder's own guard
-	}
+	mustShare(len(parts), func(i int) { matchers[i].run(known, parts[i]) })
 	w := writer{memory: known}
 	for i := range parts {
 		w.write(&matchers[i])

@@ -159,12 +159,9 @@ func (r reader) pieces(extents []extent, seen map[extent]payload.Piece) (payload
 			return nil, err
 		}
 		for _, e := range extents[:n] {
-			pieces, run = append(pieces, payload.Piece{Data: run[:e.size:e.size]}), run[e.size:]
-		}
-		read := pieces[len(pieces)-n:]
-		if read.NameAll(); seen != nil {
-			for i, piece := range read {
-				seen[extents[i]] = piece
+			pieces, run = append(pieces, payload.NewPiece(run[:e.size:e.size])), run[e.size:]
+			if seen != nil {
+				seen[e] = pieces[len(pieces)-1]
 			}
 		}
 		extents = extents[n:]

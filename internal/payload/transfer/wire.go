@@ -60,7 +60,7 @@ func decode(data []byte) (*courier.Message, error) {
 		if size < 0 || size > len(data) {
 			return nil, errMalformed
 		}
-		c.Pieces[i], data = payload.Piece{Data: data[:size]}, data[size:]
+		c.Pieces[i], data = payload.NewPiece(data[:size]), data[size:]
 	}
 	for _, o := range h.Owned {
 		if o.At < 0 || o.At >= len(c.Pieces) {
@@ -69,7 +69,6 @@ func decode(data []byte) (*courier.Message, error) {
 		c.Pieces[o.At].Owner = o.Owner
 	}
 	separate(c.Pieces)
-	c.Pieces.NameAll()
 	return m, nil
 }
 

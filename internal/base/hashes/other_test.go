@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package hashes
-
-import "testing"
-
-func onEachProcessor(t *testing.T, test func(*testing.T)) { test(t) }
