@@ -82,20 +82,6 @@ func (r *Replicator) Striped(holders placement.Placement) bool {
 	return len(holders) > 0 && r.Roster.RegionOf(holders.Head()) == r.Self.Region
 }
 
-// coordinatorFor picks the voter to ask for a region's receipt on a retry, each in turn. A region
-// that seems short of holders is passed over, but only at first: that may be the word of
-// a voter that is cut off from its neighbours.
-func (r *Replicator) coordinatorFor(region roster.Region, slot auction.Slot, retry int) (_ roster.RelayID, found bool) {
-	voters := r.candidates(region, slot, r.Self.Region)
-	if len(voters) < r.Roster.Copies(region) {
-		if retry == 0 {
-			return 0, false
-		}
-		voters = r.Roster.Voters(region)
-	}
-	return voters[retry%len(voters)], true
-}
-
 // soonest returns how far ahead an empty bid would be dated if every region held it. It does
 // not depend on a bid's size or holders, so that regions rank each other alike from one launch to the next.
 func (r *Replicator) soonest() time.Duration {

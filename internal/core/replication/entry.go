@@ -15,12 +15,8 @@ import (
 const (
 	// retrySlack is how much longer than the links explain an attempt may take.
 	retrySlack = 60 * time.Millisecond
-	// longestLull is how long queues may yield no receipt. It leaves a bid time for another try.
-	longestLull = usualLimit / 2
 	// spreadAfter is how long a saved bid must stay on top to be worth copying to the remaining regions.
 	spreadAfter = 200 * time.Millisecond
-	// With the cores full, an attempt may take slowByte for each new byte, up to slowBid.
-	slowByte, slowBid = 700 * time.Nanosecond, 2 * time.Second
 )
 
 var notSaved = auction.Refuse(auction.Unavailable, "a majority of regions did not confirm the bid in time")
@@ -36,19 +32,17 @@ type replication struct {
 	facts   *facts
 	votes   host.Votes
 	date    message.Date
-	// It was first sent at started, and last at attemptedAt.
-	started, attemptedAt time.Duration
+	started time.Duration
 
-	retries int
-	saved   bool
-	// nextAt is when to try again or, once it is saved, to spread it.
-	nextAt time.Duration
+	// tries are due again, once it is saved, when it should be spread.
+	tries
+	saved bool
 	// votesDue is when the votes that follow the latest attempt's receipts should be in.
 	votesDue time.Duration
-	// relying lists the relays without which the latest attempt cannot succeed.
+	// relying lists the relays without which a region's awaited receipt cannot come.
 	relying []roster.RelayID
-	// awaited are the regions that got the first attempt's copies, until their receipts are overdue.
-	awaited roster.Regions
+	// unanswered are the regions that got the first attempt's copies, until they count as remiss.
+	unanswered roster.Regions
 }
 
 // Stage has a bid stored while its slow checks run. Nothing comes of that unless Start follows.
@@ -78,7 +72,7 @@ func (r *Replicator) Pledge(upload Upload, holders placement.Placement) {
 func (r *Replicator) Start(request host.RequestID, upload Upload, holders placement.Placement) {
 	a, f, date := r.launch(upload, holders)
 	r.Counts.Started++
-	x := &replication{Upload: upload, request: request, auction: a, facts: f, votes: host.Votes{}, date: date, started: r.Now, awaited: r.regionsOf(holders)}
+	x := &replication{Upload: upload, request: request, auction: a, facts: f, votes: host.Votes{}, date: date, started: r.Now, unanswered: r.regionsOf(holders)}
 	r.replications = append(r.replications, x)
 	r.attempted(x, holders)
 }
@@ -116,10 +110,10 @@ func (r *Replicator) order(upload Upload, holders placement.Placement, date *mes
 // attempted follows the sending of a payload. It asks for the votes, and sets the time to try again.
 func (r *Replicator) attempted(x *replication, holders placement.Placement) {
 	ask := &message.Valid{Asked: r.Stamp(), Bid: *x.Bid, Date: x.date, Receipts: x.facts.receipts}
-	if x.retries == 0 {
+	if x.count == 0 {
 		ask.SentTo, ask.StrangersBytes = holders.Relays(), x.StrangersBytes
 	}
-	if x.retries == 0 && !x.Metered { // or its pledge was the launch that other regions go by
+	if x.count == 0 && !x.Metered { // or its pledge was the launch that other regions go by
 		ask.Gap, ask.Floor = r.pace.Gap, r.soonest()
 	}
 	if r.savedIn != x.Bid.Key {
@@ -127,35 +121,12 @@ func (r *Replicator) attempted(x *replication, holders placement.Placement) {
 	}
 	// A vote also tells of receipts, so while any is missing even those who have voted are asked.
 	voted, durable := x.votes.Unexpired(r.Now), r.durable(x)
-	r.Canvass(ask, func(voter roster.RelayID) bool { return durable && voted(voter) }, x.retries > 0)
+	r.Canvass(ask, func(voter roster.RelayID) bool { return durable && voted(voter) }, x.count > 0)
 	r.noteInFlight(x.facts)
-	r.node.SeekSecond(x.Bid, x.retries > 0)
+	r.node.SeekSecond(x.Bid, x.count > 0)
 
-	wait := r.Peers.MajorityRoundTrip(r.Now)
-	for _, group := range holders {
-		wait = max(wait, r.RoundTripTo(group[0]))
-	}
-	x.nextAt = r.After(wait + 2*r.TransferTime(x.NewBytes) + retrySlack)
-	x.attemptedAt, x.votesDue = r.Now, x.nextAt+r.Peers.Reach(r.Now)
-	x.relying = slices.DeleteFunc(holders.Relays(), r.seemsDead)
-}
-
-// copyToTheRest asks one coordinator in each region that has given no receipt. Every other
-// retry goes by a detour, and none relies on forwarders.
-func (r *Replicator) copyToTheRest(x *replication, retry int) (asked placement.Placement) {
-	for _, region := range r.Peers.Nearest(r.Now) {
-		coordinator, found := r.coordinatorFor(region, x.Bid.Key.Slot, retry)
-		if !found || x.facts.durable.Has(region) {
-			continue
-		}
-		route := host.Direct(coordinator)
-		if retry%2 == 1 {
-			route = r.Detour(coordinator)
-		}
-		r.SendPayload(route, x.Bid.Ref(), r.order(x.Upload, placement.At(coordinator), new(x.date)), host.Normal)
-		asked = append(asked, []roster.RelayID{coordinator})
-	}
-	return asked
+	r.nextTry(&x.tries, holders, x.NewBytes)
+	x.votesDue, x.relying = x.dueAt+r.Peers.Reach(r.Now), append(x.relying, holders.Relays()...)
 }
 
 func (r *Replicator) onVote(voter roster.RelayID, vote *message.Vote) {
@@ -183,7 +154,7 @@ func (r *Replicator) acknowledgeIfSaved(id auction.Hash) {
 			continue
 		}
 		if r.remiss &^= x.facts.durable; !x.saved && r.durable(x) && !x.facts.unseconded && r.Roster.IsQuorum(x.votes.Unexpired(r.Now)) {
-			x.saved, x.nextAt, r.savedIn = true, r.After(spreadAfter), x.Bid.Key
+			x.saved, x.dueAt, r.savedIn = true, r.After(spreadAfter), x.Bid.Key
 			r.Counts.Saved++
 			if refusal := r.node.WhyNotAcknowledge(x.Bid.Key); refusal != nil {
 				r.Refuse(x.request, refusal)
@@ -202,24 +173,21 @@ func (r *Replicator) supervise(x *replication) (finished bool) {
 	// A replaced bid goes on until it is saved. Only its receipts may have been lost, so it cannot be called unstored.
 	beaten, durable := x.auction.Outbids(&x.Bid.Rank) || x.saved && x.auction.Passes(x.Bid), r.durable(x)
 	if !durable && r.Now-x.started > overtakenLimit {
-		r.remiss, x.awaited = r.remiss|x.awaited&^x.facts.durable, 0
+		r.remiss, x.unanswered = r.remiss|x.unanswered&^x.facts.durable, 0
 	}
-	if !durable && !beaten && x.retries == 0 {
-		r.replaceFailed(x)
+	awaited, lost := r.awaited(x)
+	need := func() need {
+		return need{tries: &x.tries, bid: x.Bid, order: r.order(x.Upload, nil, new(x.date)), lacking: r.allRegions() &^ x.facts.durable &^ awaited, lost: lost}
 	}
-	queuedUntil := r.queuedUntil(x)
 	switch {
-	case x.saved && beaten:
+	case x.saved && (beaten || r.overdue(x.dueAt)):
 		return true
-	case !r.Due(x.nextAt) && (durable || !r.reliesOnTheDead(x)):
-		return false
-	case !beaten && r.Now < queuedUntil && (x.saved || !durable):
-		// Its copies may only be waiting for cores, even if their holders seem dead. More would join the same queues.
-		x.nextAt, x.relying = r.After(queuedUntil-r.Now), nil
+	case !r.Due(x.dueAt) && (durable || !lost):
 		return false
 	case x.saved:
-		r.copyToTheRest(x, 0)
-		return true
+		x.count = 0
+		_, finished = r.copyFurther(need())
+		return finished
 	case durable && r.node.WhyNotAcknowledge(x.Bid.Key) != nil:
 		r.Refuse(x.request, r.node.WhyNotAcknowledge(x.Bid.Key)) // its votes will not come
 		return true
@@ -229,67 +197,54 @@ func (r *Replicator) supervise(x *replication) (finished bool) {
 		// More copies or runs of a loser would only add to whatever is slowing things down.
 		r.node.Outbid(x.request, x.Bid)
 		return true
-	case r.Now-x.started > usualLimit && r.Now-x.started > r.limit():
+	case r.overdue(x.started) && (durable || r.Due(r.queuedUntil(need()))):
 		r.Refuse(x.request, notSaved)
 		return true
 	case !durable && r.overtaken(x.Bid):
 		// Likewise while a better bid is still being tried. Were all to try again at
 		// once, a stall of the disks or links would turn into a flood.
-		x.nextAt, x.relying = r.After(retrySlack), nil
-		return false
-	case !durable && r.stillAtWork(x):
-		x.nextAt = r.After(retrySlack)
+		r.After(retrySlack)
 		return false
 	}
 	var asked placement.Placement
 	if !durable {
-		asked = r.copyToTheRest(x, x.retries)
+		var sent bool
+		if asked, sent = r.copyFurther(need()); !sent {
+			return false
+		}
 		x.date = r.redate(x, asked)
 		r.stamps.Expect(x.Bid, x.date)
 	}
 	r.Counts.Retries++
-	x.retries++
+	x.count, x.relying = x.count+1, slices.DeleteFunc(x.relying, func(id roster.RelayID) bool { return !awaited.Has(r.Roster.RegionOf(id)) })
 	r.attempted(x, asked)
+	x.relying = slices.DeleteFunc(x.relying, r.isLost) // one that was asked all the same is no reason for yet another try
 	return false
 }
 
-// queuedUntil returns until when the backlog may explain a bid's delay. Lost copies look like a backlog too, and
-// one that grows while nothing is sent again. But a queue moves, so one that yields no receipt is not believed for long.
-func (r *Replicator) queuedUntil(x *replication) time.Duration {
-	believed := min(x.attemptedAt+r.Peers.Backlog(), max(x.attemptedAt, r.receiptAt)+longestLull)
-	return max(believed, x.attemptedAt+r.Peers.CoresBacklog()) // timers measure that one
+// awaited returns the regions whose receipts may yet come in time, and reports whether one has been lost with its holders.
+func (r *Replicator) awaited(x *replication) (awaited roster.Regions, lost bool) {
+	var gone roster.Regions
+	for _, id := range x.relying {
+		if region := r.Roster.RegionOf(id); x.facts.durable.Has(region) {
+			continue
+		} else if awaited = awaited.With(region); r.isLost(id) {
+			gone = gone.With(region)
+		}
+	}
+	if r.Now >= x.dueAt {
+		awaited = 0
+	}
+	return awaited &^ gone, gone != 0
 }
 
-// stillAtWork reports whether queues are enough to explain a large bid's delay.
-func (r *Replicator) stillAtWork(x *replication) bool {
-	return r.seemsQueued(x) && !r.reliesOnTheDead(x) && r.Now < x.attemptedAt+min(time.Duration(x.NewBytes)*slowByte<<min(x.retries, 4), slowBid)
-}
-
-func (r *Replicator) reliesOnTheDead(x *replication) bool {
-	return slices.ContainsFunc(x.relying, func(id roster.RelayID) bool {
-		return r.seemsDead(id) && !x.facts.durable.Has(r.Roster.RegionOf(id))
-	})
+// isLost reports whether a holder has died, or its region has too few working disks.
+func (r *Replicator) isLost(id roster.RelayID) bool {
+	return r.seemsDead(id) || !r.Peers.Able(id, message.Holds, r.Now) && !r.canHold(r.Roster.RegionOf(id))
 }
 
 func (r *Replicator) seemsDead(id roster.RelayID) bool {
 	return id != r.Self.ID && !r.Peers.Able(id, message.Answers, r.Now)
-}
-
-// replaceFailed sends a bid to the next nearest region for each of its own that turns out to have too few working disks.
-func (r *Replicator) replaceFailed(x *replication) {
-	for failed := range (x.awaited &^ x.facts.durable).All {
-		if r.canHold(failed) {
-			continue
-		}
-		x.awaited = x.awaited.Without(failed)
-		for _, region := range r.Peers.Nearest(r.Now) {
-			if coordinator, found := r.coordinatorFor(region, x.Bid.Key.Slot, 0); found && !(x.awaited | x.facts.durable).Has(region) {
-				x.awaited = x.awaited.With(region)
-				r.SendPayload(host.Direct(coordinator), x.Bid.Ref(), r.order(x.Upload, placement.At(coordinator), new(x.date)), host.Normal)
-				break
-			}
-		}
-	}
 }
 
 func (r *Replicator) canHold(region roster.Region) bool {

@@ -89,8 +89,3 @@ func (r *Replicator) best(key auction.Key, counts func(*facts) bool) *auction.Ra
 	}
 	return best
 }
-
-// seemsQueued reports whether a bid's copies may be waiting in queues that no Backlog shows yet. A fault on a far link would not keep its own region's receipt away, but failing disks would.
-func (r *Replicator) seemsQueued(x *replication) bool {
-	return r.Peers.CoresFull(r.Now) || !x.facts.durable.Has(r.Self.Region) && r.canHold(r.Self.Region) || r.Peers.StoresLate(r.Self.Region, r.Now)
-}

@@ -184,15 +184,17 @@ func (r *Replicator) tickWrites() {
 	})
 }
 
-// hedge races the holders that are late, if the bid can still win.
+// hedge races the holders that are late, unless the bid is beaten or can do without this region.
 func (r *Replicator) hedge(w *write) {
-	switch a := r.window.Find(w.bid.Key); {
-	case a != nil && a.Passes(w.bid):
-	case r.Now < w.started+r.Peers.Backlog():
-		w.hedgeAt = r.After(w.started + r.Peers.Backlog() - r.Now)
-	case r.overtaken(w.bid):
-		r.recruit(w, 1) // enough to get round one slow disk
-	default:
-		r.recruit(w, r.Roster.Copies(r.Self.Region)-len(w.holding))
+	a, f := r.window.Find(w.bid.Key), r.facts[w.ID]
+	if a != nil && a.Passes(w.bid) || f != nil && r.Roster.MostRegions(f.durable.Has) {
+		return
+	}
+	more := min(r.Roster.Copies(r.Self.Region)-len(w.holding), len(r.Roster.Voters(r.Self.Region))-len(w.asked))
+	if r.overtaken(w.bid) {
+		more = min(more, 1) // enough to get round one slow disk
+	}
+	if r.mayCopy(r.backlogUntil(w.started), w.newBytes, more) {
+		r.recruit(w, more)
 	}
 }

@@ -8,6 +8,7 @@
 // A relay plays three roles. As a bid's entry relay it chooses holders (choose.go), dates the bid (dating.go) and
 // sees the bid through (entry.go). As a holder it syncs a copy, and may coordinate its
 // region's receipt (holder.go) and stand in for the entry relay (finish.go). As a voter it merges the facts, and votes (voter.go).
+// In any role, a copy after the launch goes by one rule (further.go).
 package replication
 
 import (

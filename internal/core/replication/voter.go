@@ -35,9 +35,8 @@ type facts struct {
 	copy   *message.Copy
 	// sentTo are the relays that this one believes to have been sent its pieces.
 	sentTo []roster.RelayID
-	// finishes counts this relay's tries to see it through.
-	finishes int
-	finishAt time.Duration
+	// finishes are this relay's tries to see it through.
+	finishes tries
 }
 
 // owedVote is a Valid that this voter cannot vote for yet.

@@ -181,6 +181,12 @@ func loseARegionAfterAStall(t *testing.T, bidding, lossAt time.Duration, entryDi
 // A short stall holds up some earlier copies, so the bid's holders count as slow only once it has been echoed.
 func TestHoldersWhoseDisksHaveJustStalledFinishABidThatALossHasStranded(t *testing.T) {
 	t.Parallel()
+	t.Run("small", func(t *testing.T) { strandAfterAStall(t, 10_000, 10*ms) })
+	t.Run("large", func(t *testing.T) { strandAfterAStall(t, 700_000, 16*ms) })
+}
+
+func strandAfterAStall(t *testing.T, bytes int, lossAt time.Duration) {
+	t.Helper()
 	s, key := nearSlot(t, 0, 100)
 	for _, r := range s.list(in(usEast, euWest)) {
 		s.slowDisk(r, 50*ms)
@@ -191,8 +197,8 @@ func TestHoldersWhoseDisksHaveJustStalledFinishABidThatALossHasStranded(t *testi
 	s.runFor(110 * ms)
 	entry, got := s.follower(usEast), &tally{}
 	struck := group(func(r *relay) bool { return r == entry || in(usWest, tokyo)(r) })
-	s.offer(s.risingBid(key, 10_000), entry)
-	s.after(10*ms, func() { s.killAll(struck) })
+	s.offer(s.risingBid(key, bytes), entry)
+	s.after(lossAt, func() { s.killAll(struck) })
 	s.askFor(400*ms, key, &struck, got)
 	s.runFor(1500 * ms)
 	s.demandAnswers(got)
