@@ -23,7 +23,7 @@ The roles differ in what "wanted" means: unsaved and unbeaten, on top for 200 ms
 It changes four things.
 
 - An early retry leaves out the regions that are still awaited. It used to go to all that had no receipt.
-- A bid that needs a failed relay waits only for full cores, which can make a live relay seem dead. The loss itself makes receipts late, so the backlog says nothing.
+- A bid that needs a failed relay waits for full cores, which can make a live relay seem dead, and for any backlog past 400 ms. The loss itself makes receipts late.
 - Finishing waits for the queues as a retry does. It used to stop altogether at one of three thresholds.
 - No hedge is sent once most regions hold the bid.
 

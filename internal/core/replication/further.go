@@ -17,6 +17,8 @@ import (
 const (
 	// longestLull is how long queues may yield no receipt. It leaves a bid time for another try.
 	longestLull = usualLimit / 2
+	// lossBacklog is as much backlog as a failure itself causes.
+	lossBacklog = 400 * time.Millisecond
 	// Where this relay sees a queue, a try may take slowByte for each new byte, up to slowBid.
 	slowByte, slowBid = 700 * time.Nanosecond, 2 * time.Second
 )
@@ -54,10 +56,10 @@ func (r *Replicator) backlogUntil(sentAt time.Duration) time.Duration {
 
 // queuedUntil also allows for a queue here, which no backlog shows yet. A fault on a far link would not keep this region's receipt away, but failing disks would.
 func (r *Replicator) queuedUntil(n need) time.Duration {
-	if n.lost { // only full cores make a live relay seem so
-		return n.sentAt + r.Peers.CoresBacklog()
-	}
 	home, until := r.Self.Region, r.backlogUntil(n.sentAt)
+	if n.lost { // full cores make a live relay seem so
+		return max(until-lossBacklog, n.sentAt+r.Peers.CoresBacklog())
+	}
 	if r.Peers.CoresFull(r.Now) || r.Peers.StoresLate(home, r.Now) || r.canHold(home) && n.lacking.Has(home) {
 		return max(until, n.sentAt+min(time.Duration(n.order.NewBytes)*slowByte<<min(n.count, 4), slowBid))
 	}

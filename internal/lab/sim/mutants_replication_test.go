@@ -1,9 +1,11 @@
 package sim
 
 var replicationMutants = []mutant{
-	{"a backlog that yields no receipt is not believed", Progress, "replication/entry.go", "r.receiptAt)+longestLull", "r.receiptAt)+time.Hour"},
+	{"a backlog that yields no receipt is not believed", Progress, "replication/further.go", "r.receiptAt)+longestLull", "r.receiptAt)+time.Hour"},
 	{"holders are the quickest voters", Progress, "peers/lag.go", "v.usualGrade(voters) < message.Strained", "false"},
-	{"a region whose disks fail is replaced", Progress, "replication/entry.go", "\t\tr.replaceFailed(x)\n", ""},
+	{"a region whose disks fail is replaced", Progress, "replication/entry.go", "&& !r.canHold(r.Roster.RegionOf(id))", "&& false"},
+	{"no queue explains a failure", Available, "replication/further.go", "if n.lost {", "if false {"},
+	{"a stalled forwarder is passed", Progress, "../payload/courier/receive.go", "c.passStalled(now)", "c.stripes.handed = nil"},
 	{"quick syncs end a disk's strain", Progress, "peers/strain.go", "v.strain.diskUntil = 0", ""},
 	{
 		"a quorum has most voters of each region", Fresh, "roster/roster.go",

@@ -22,6 +22,9 @@ const headerBytes = 1500
 // bulkPatience is shorter than the transport's, which would have repaired a message that is here lost for good.
 const bulkPatience = 300 * ms
 
+// reportWait is the most that the transport keeps a confirmation back.
+const reportWait = 10 * ms
+
 // carrier does for a process's courier what package transfer does.
 type carrier struct {
 	*courier.Courier
@@ -54,7 +57,7 @@ func (c *carrier) Transmit(to roster.RelayID, m *courier.Message, over func(time
 	endAfter := c.ending(over)
 	p.carryBulk(to, note, bytes, func(peer *process) {
 		peer.run(func() {
-			endAfter(w.oneWay(peer.Region, p.Region))
+			endAfter(w.oneWay(peer.Region, p.Region) + reportWait - w.now%reportWait)
 			if m.Chunk != nil {
 				peer.machine.work(w, time.Duration(len(m.Chunk.Pieces))*w.costs.piece+perMegabyte(w.costs.heldMegabyte, m.Chunk.Pieces.Size()))
 			}
@@ -70,9 +73,10 @@ func (c *carrier) ending(over func(time.Duration)) (endAfter func(time.Duration)
 	if over == nil {
 		return func(time.Duration) {}
 	}
-	end := sync.OnceFunc(func() { over(p.clocks().Mono) })
+	end := sync.OnceFunc(func() { over(p.clocks().Mono); c.setTimer() })
 	endAfter = func(wait time.Duration) { p.world.after(wait, func() { p.run(end) }) }
 	endAfter(bulkPatience)
+	p.world.after(0, func() { p.run(c.setTimer) })
 	return endAfter
 }
 
@@ -90,6 +94,8 @@ func (c *carrier) setTimer() {
 		})
 	}
 }
+
+func (c *carrier) Now() time.Duration { return c.process.clocks().Mono }
 
 func (c *carrier) Arrived(m *courier.Manifest, _ int) {
 	w := c.process.world

@@ -28,6 +28,8 @@ type Outside interface {
 	// Transmit sends a message, and makes good the loss of its packets. Unless over is nil, it is run later, as
 	// a use of the Courier, when the peer has confirmed the message or it has been given up.
 	Transmit(to roster.RelayID, m *Message, over func(now time.Duration))
+	// Now is on the clock that the Courier's methods are given.
+	Now() time.Duration
 	// Arrived hears of a payload that is now whole and in the table, and how much of it no earlier bid had.
 	Arrived(m *Manifest, newBytes int)
 	// Load puts a payload that is on disk in the table, and then uses the Courier.
@@ -41,6 +43,8 @@ type Counts struct {
 	Refetches uint64
 	// ResentBytes is what was sent in answer to peers' requests.
 	ResentBytes uint64
+	// Rerouted counts stripes that were sent again, past a forwarder that had stalled.
+	Rerouted uint64
 	// Dropped counts work given up: a queue was full, a payload was missing or wrong, or its origin never answered.
 	Dropped uint64
 }
@@ -52,7 +56,7 @@ type Courier struct {
 
 	self    roster.RelayID
 	outside Outside
-	stripes int
+	stripes stripes
 	nextAge time.Duration
 	// aheadUntil is when the blobs taken ahead will have been paid for.
 	aheadUntil time.Duration

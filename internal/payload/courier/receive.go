@@ -2,7 +2,6 @@ package courier
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -120,9 +119,9 @@ func (c *Courier) announce(m *Manifest, newBytes int) {
 
 // NextWake returns when a Tick is due.
 func (c *Courier) NextWake() time.Duration {
-	wake := time.Duration(math.MaxInt64)
+	wake := c.stripes.dueAt()
 	if len(c.held) > 0 {
-		wake = c.held[0].due
+		wake = min(wake, c.held[0].due)
 	}
 	for _, a := range c.assemblies {
 		wake = min(wake, a.askAt)
@@ -134,6 +133,7 @@ func (c *Courier) NextWake() time.Duration {
 func (c *Courier) Tick(now time.Duration) {
 	defer c.trim()
 	c.release(func(h heldBack) bool { return h.due <= now })
+	c.passStalled(now)
 	c.assemble(now)
 	c.assemblies = slices.DeleteFunc(c.assemblies, func(a *assembly) bool {
 		if now-a.advanced >= lifetime {

@@ -18,6 +18,7 @@ import (
 type deaf struct{ Outside }
 
 func (deaf) Transmit(roster.RelayID, *Message, func(time.Duration)) {}
+func (deaf) Now() time.Duration                                     { return 0 }
 func (deaf) Arrived(*Manifest, int)                                 {}
 
 func numbered(count int) (p payload.Payload) {

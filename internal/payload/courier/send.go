@@ -134,15 +134,6 @@ func firstChunk(pieces payload.Payload) payload.Payload {
 	return pieces
 }
 
-func (c *Courier) nextStripe(to placement.Placement) placement.Placement {
-	// This relay has a whole copy to send already, so it passes on no stripe if a neighbour can.
-	if len(to) > 0 && len(to[0]) > 1 {
-		to = to.Without(c.self)
-	}
-	c.stripes++
-	return to.Stripe(c.stripes)
-}
-
 func (c *Courier) with(others placement.Placement) []roster.RelayID {
 	return append(others.Without(c.self).Relays(), c.self)
 }
@@ -153,8 +144,6 @@ func (c *Courier) forward(head Message, chunk Chunk, branches []placement.Placem
 		c.transmit(copied)
 	}
 }
-
-func (c *Courier) transmit(m *Message) { c.outside.Transmit(m.Chunk.Route.Head(), m, nil) }
 
 // copies is forward, but leaves the sending to its caller.
 func (c *Courier) copies(head Message, chunk Chunk, branches []placement.Placement) (copies []*Message) {

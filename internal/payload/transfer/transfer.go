@@ -208,6 +208,8 @@ func (o outside) Transmit(to roster.RelayID, m *courier.Message, over func(time.
 	o.network.SendBulkThen(to, transport.Payloads, encode(m), m.Urgency, then)
 }
 
+func (o outside) Now() time.Duration { return o.now() }
+
 func (o outside) Arrived(m *courier.Manifest, newBytes int) {
 	o.telling.push(func() { o.arrived(m.Origin, new(m.Bid), m.Note, newBytes) })
 }
