@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/big"
 	"net/http"
 
@@ -25,7 +27,28 @@ const maxCallSize = 64 << 20
 func (e *Engine) Simulator() (http.Handler, error) {
 	server := rpc.NewServer()
 	server.SetHTTPBodyLimit(maxCallSize)
-	return server, server.RegisterName("flashbots", flashbots{e})
+	return withoutBlobs(server), server.RegisterName("flashbots", flashbots{e})
+}
+
+// withoutBlobs empties the lists that a Submission has no field for. The server
+// would scan them three times, which takes as long as running a small block.
+func withoutBlobs(server http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), maxCallSize)+bytes.MinRead))
+		if _, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, maxCallSize)); err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		call := body.Bytes()
+		for _, opening := range []string{`"proofs":[`, `"blobs":[`} {
+			if _, items, found := bytes.Cut(call, []byte(opening)); found {
+				start := len(call) - len(items)
+				call = append(call[:start], items[max(bytes.IndexByte(items, ']'), 0):]...)
+			}
+		}
+		r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(call)), int64(len(call))
+		server.ServeHTTP(w, r)
+	}
 }
 
 type flashbots struct{ engine *Engine }
