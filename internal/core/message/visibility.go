@@ -39,6 +39,8 @@ type Date struct {
 	Entry roster.RelayID
 	// To are the regions whose receipts it counts on.
 	To roster.Regions
+	// Wary is set if they may not come in time, so that no voter echoes the bid until it is stored.
+	Wary bool `level:"9"`
 }
 
 // Contender is enough of a bid to tell whether it could win.

@@ -3,9 +3,9 @@
 // A signed bid of stake is a debt, whatever its block turns out to be. So its header is given out only once the simulators
 // of two regions have run the block and passed it. Being valid counts for neither, since a relay skips a run that another has made.
 //
-// As an entry relay's run starts, it asks the nearest holder in another region for the second, and each tells every voter.
-// The bid is stored meanwhile, but enters no register without both. If that fails, the entry relay asks all the holders, as does any
-// relay that needs the bid. Opinions are kept in memory alone, since a lost one can be formed again.
+// As an entry relay's run starts, it asks a holder in another region for the second (seconders.go), and each tells every voter.
+// The bid is stored meanwhile, but enters no register without both. If that fails, the entry relay asks a holder in each region. Any
+// other relay that needs the bid asks them all. Opinions are kept in memory alone, since a lost one can be formed again.
 package opinions
 
 import (
@@ -53,6 +53,8 @@ type Node interface {
 	TellFollowers(message.Message)
 	// Seconded says that one more bid is backed.
 	Seconded()
+	// Notice returns the soonest that a bid which is found valid here can be served.
+	Notice() time.Duration
 }
 
 // Backing says which bids have the opinions that they need. It never changes, so any goroutine may read it.
@@ -63,11 +65,15 @@ type Backing struct {
 
 // Backs reports whether a bid, which may be nil, needs no further opinion. A pledge of stake is never sold at all.
 func (b Backing) Backs(bid *auction.Bid) bool {
-	if bid == nil || bid.Pledged || b.staked == nil || !b.staked(bid) {
+	if !b.isStake(bid) {
 		return true
 	}
 	_, backed := b.backed[questionOf(bid)]
 	return backed
+}
+
+func (b Backing) isStake(bid *auction.Bid) bool {
+	return bid != nil && !bid.Pledged && b.staked != nil && b.staked(bid)
 }
 
 // questionOf covers what a bid's ID leaves out.
@@ -87,6 +93,7 @@ type Panel struct {
 	leaders []*auction.Bid
 	// entered are the bids that entered here, and lack one.
 	entered []*auction.Bid
+	lags    [roster.MaxRegions]lag
 }
 
 // trial is what a relay knows of one bid's opinions.
@@ -97,6 +104,12 @@ type trial struct {
 	asked     bool
 	rounds    int
 	nextRound time.Duration
+	// If it entered here, seconders were asked as its run started, and those awaited have yet to pass it. ranAt is when the run ended.
+	entered            bool
+	seconders, awaited roster.Regions
+	ranAt              time.Duration
+	// askers has the follower, if any, that asked for this relay's run. It times the answer.
+	askers []roster.RelayID
 }
 
 // New returns a panel that knows no opinion. staked, if set, must be safe for concurrent use.
@@ -107,7 +120,7 @@ func New(h *host.Host, w *window.Window, node Node, staked func(*auction.Bid) bo
 func (p *Panel) trialOf(slot auction.Slot, question auction.Hash) *trial {
 	t := p.cases[question]
 	if t == nil {
-		if t = (&trial{slot: slot}); slot >= p.window.Oldest() {
+		if t = (&trial{slot: slot, ranAt: host.Forever}); slot >= p.window.Oldest() {
 			p.cases[question] = t
 		}
 	}
@@ -119,23 +132,15 @@ func (p *Panel) Running(bid *auction.Bid) {
 	if p.Backs(bid) {
 		return
 	}
-	nearest := p.seconder(bid.Key.Slot)
-	p.Broadcast(nearest, &message.Judge{Bid: *bid, Run: true})
-}
-
-// seconder returns the nearest holder in another region, if there is one.
-func (p *Panel) seconder(slot auction.Slot) (nearest []roster.RelayID) {
-	for _, group := range p.node.Holders(slot) {
-		if p.Roster.RegionOf(group[0]) != p.Self.Region && (nearest == nil || p.RoundTripTo(group[0]) < p.RoundTripTo(nearest[0])) {
-			nearest = group[:1]
-		}
-	}
-	return nearest
+	t := p.trialOf(bid.Key.Slot, questionOf(bid))
+	asked, regions := p.seconders(p.farHolders(t.slot, 0))
+	t.seconders, t.awaited = regions, regions
+	p.Broadcast(asked, &message.Judge{Bid: *bid, Run: true})
 }
 
 // Seek follows each try to store a bid that entered here. If it is tried again, voters may lack only the news of its opinions.
 func (p *Panel) Seek(bid *auction.Bid, again bool) {
-	if p.staked == nil || !p.staked(bid) {
+	if !p.isStake(bid) {
 		return
 	}
 	question := questionOf(bid)
@@ -143,25 +148,22 @@ func (p *Panel) Seek(bid *auction.Bid, again bool) {
 	if again && p.MayServe(bid) {
 		p.Broadcast(p.Roster.AllVoters(), &message.Judged{Slot: t.slot, Question: question, By: t.by})
 	} else if t.rounds == 0 {
-		wait := patience
-		for _, id := range p.seconder(t.slot) {
-			wait += p.RoundTripTo(id)
-		}
-		t.rounds, t.nextRound, p.entered = 1, p.After(wait), append(p.entered, bid)
+		t.entered, t.rounds, t.nextRound, p.entered = true, 1, p.After(patience+p.Peers.MajorityRoundTrip(p.Now)), append(p.entered, bid)
 	}
 }
 
 // Ran takes the verdict of this relay's own simulator.
 func (p *Panel) Ran(bid *auction.Bid, verdict Verdict) {
-	if p.Backs(bid) {
+	if !p.isStake(bid) {
 		return
 	}
 	question := questionOf(bid)
 	t := p.trialOf(bid.Key.Slot, question)
+	t.ranAt = min(t.ranAt, p.Now)
 	if t.asked = verdict != NoOpinion; verdict == Passed {
 		news := &message.Judged{Slot: t.slot, Question: question, By: t.by.With(p.Self.Region)}
+		p.Broadcast(slices.Concat(p.Roster.AllVoters(), t.askers), news) // first, or neighbours would hear that it is stored, and ask why
 		p.merge(news)
-		p.Broadcast(p.Roster.AllVoters(), news)
 	}
 }
 
@@ -184,6 +186,7 @@ func (p *Panel) Receive(from host.Route, m message.Message) {
 	switch m := m.(type) {
 	case *message.Judged:
 		p.merge(m)
+		p.timeOpinion(p.trialOf(m.Slot, m.Question), p.Roster.RegionOf(from.Peer))
 	case *message.Judge:
 		question := questionOf(&m.Bid)
 		t := p.trialOf(m.Bid.Key.Slot, question)
@@ -191,7 +194,9 @@ func (p *Panel) Receive(from host.Route, m message.Message) {
 			p.Send(from, &message.Judged{Slot: t.slot, Question: question, By: t.by})
 		}
 		if a := p.window.Find(m.Bid.Key); m.Run && a.IsOpen() && !t.asked && !t.by.Has(p.Self.Region) && t.by.Len() < needed {
-			t.asked = true
+			if t.asked = true; !p.Roster.Votes(from.Peer) {
+				t.askers = []roster.RelayID{from.Peer}
+			}
 			p.Emit(Simulate{Bid: &m.Bid, ParentRoot: a.ParentRoot})
 		}
 	}
@@ -206,7 +211,11 @@ func (p *Panel) MayServe(bid *auction.Bid) bool {
 	case t.rounds == 0:
 		p.Broadcast(p.Roster.Voters(p.Self.Region), &message.Judge{Bid: *bid})
 		t.rounds, t.nextRound = 1, p.After(patience)
-	case p.Due(t.nextRound):
+	case !p.Due(t.nextRound):
+	case t.entered && t.rounds <= leaderRounds: // an opinion is mostly late because simulators are busy, and a region's holders share one
+		p.Broadcast(p.farHolders(t.slot, t.rounds/leaderRounds), &message.Judge{Bid: *bid, Run: true})
+		t.rounds, t.nextRound = t.rounds+1, p.After(patience+p.Peers.MajorityRoundTrip(p.Now))
+	default:
 		p.Canvass(&message.Judge{Bid: *bid, Run: true}, func(roster.RelayID) bool { return false }, t.rounds > 1)
 		t.rounds, t.nextRound = t.rounds+1, p.Retry(patience, t.rounds-1)
 	}
@@ -226,7 +235,11 @@ func (p *Panel) Tick() {
 	settled := func(bid *auction.Bid) bool {
 		return bid.Key.Slot < p.window.Oldest() || p.trialOf(bid.Key.Slot, questionOf(bid)).rounds > leaderRounds || p.MayServe(bid)
 	}
-	p.leaders, p.entered = slices.DeleteFunc(p.leaders, settled), slices.DeleteFunc(p.entered, settled)
+	needless := func(bid *auction.Bid) bool {
+		a := p.window.Find(bid.Key)
+		return a == nil || a.Outbids(&bid.Rank) || settled(bid)
+	}
+	p.leaders, p.entered = slices.DeleteFunc(p.leaders, settled), slices.DeleteFunc(p.entered, needless)
 }
 
 // Forget drops the slots that have left the window.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -23,6 +24,7 @@ const (
 
 // launch is this relay's first sending of a payload.
 type launch struct {
+	bid    *auction.Bid
 	at     time.Duration
 	bytes  int
 	staged bool
@@ -45,7 +47,7 @@ func (r *Replicator) noteLaunch(f *facts, upload Upload, holders placement.Place
 	if f.launch != nil && f.launch.staged && !staged {
 		return
 	}
-	if f.launch = (&launch{r.Now, upload.NewBytes, staged, r.regionsOf(holders).Without(r.Self.Region)}); upload.Metered {
+	if f.launch = (&launch{upload.Bid, r.Now, upload.NewBytes, staged, r.regionsOf(holders).Without(r.Self.Region)}); upload.Metered {
 		f.launch.bytes = 0
 	}
 }
@@ -84,15 +86,16 @@ func (r *Replicator) date(f *facts, holders placement.Placement) message.Date {
 	if !r.counts(message.Write{Slot: f.slot, Staged: l.staged}) {
 		wait = max(wait, floor+r.slack(0))
 	}
+	seconded, doubtful := r.node.ForecastSecond(l.bid)
 	if r.pace.Late { // its date counts on no receipt that has yet to come, so it is echoed only once it is stored
 		to = roster.Regions(0).With(r.Self.Region)
 	}
-	return r.stamps.Date(to, wait)
+	return r.stamps.DateBid(l.bid, to, max(wait, seconded), doubtful)
 }
 
 // redate dates a bid that is sent to more regions, for voters that have given up on it by then.
 func (r *Replicator) redate(x *replication, asked placement.Placement) message.Date {
 	held := x.facts.receipts.Regions()
 	to := held | r.regionsOf(asked)
-	return r.stamps.Date(to, r.Peers.Floor(held.With(r.Self.Region), to, r.Now)+r.slack(x.NewBytes))
+	return r.stamps.DateBid(x.Bid, to, r.Peers.Floor(held.With(r.Self.Region), to, r.Now)+r.slack(x.NewBytes), x.facts.unseconded)
 }

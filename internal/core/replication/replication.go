@@ -89,6 +89,8 @@ type Node interface {
 	// Seconded reports whether a bid needs no further simulator's opinion. SeekSecond sees that it gets one, and that the voters hear.
 	Seconded(*auction.Bid) bool
 	SeekSecond(bid *auction.Bid, again bool)
+	// ForecastSecond returns how long that should take, and whether it is in doubt.
+	ForecastSecond(*auction.Bid) (wait time.Duration, doubtful bool)
 }
 
 // Counts are totals of the bids that entered at this relay, and of the copies that it sent to finish others.

@@ -56,6 +56,8 @@ func (*relay) Seconded(*auction.Bid) bool { return true }
 
 func (*relay) SeekSecond(*auction.Bid, bool) {}
 
+func (*relay) ForecastSecond(*auction.Bid) (time.Duration, bool) { return 0, false }
+
 func (r *relay) Outbid(request host.RequestID, _ *auction.Bid) { r.Refuse(request, Outbid) }
 
 func (*relay) Asked() bool { return true }

@@ -88,7 +88,7 @@ func (t *Table) outlookOf(a *window.Auction, until message.Milli) outlook {
 // stopIn returns the first moment, up to a limit, whose winner is still open. It reports whether a bid is passed by for being late.
 func (t *Table) stopIn(o outlook, limit message.Milli) (_ message.Milli, passing bool) {
 	for _, e := range t.expected {
-		switch at := max(e.date.At, t.now()-lateness, t.spoken); {
+		switch at := max(e.date.At, t.now()-e.patience(), t.spoken); {
 		case e.date.At >= limit || e.bid.Key != o.key || e.isStored() || o.isSettled(e.bid, at) && !t.isBacked(e):
 		case !t.holds(e):
 			passing = passing || !o.isSettled(e.bid, at)

@@ -28,6 +28,14 @@ type expected struct {
 	lapsed bool
 }
 
+// patience is shorter for a second opinion. If that never comes, a proof needs farther words in place of the entry region's.
+func (e expected) patience() message.Milli {
+	if e.unseconded {
+		return overdue
+	}
+	return lateness
+}
+
 // Expect takes a valid bid's date. It drops one that only a wrong clock explains.
 func (t *Table) Expect(bid *auction.Bid, date message.Date) {
 	h := t.host
@@ -37,7 +45,7 @@ func (t *Table) Expect(bid *auction.Bid, date message.Date) {
 	}
 	e := expected{known: t.know(bid), date: date}
 	if t.window.Record(bid.StepID()) != nil && !e.told {
-		t.learn(e.known, func() { e.told = true })
+		t.learn(e.known, func() { e.told, e.unwelcome = true, bid.Pledged && !t.WouldHold(bid) })
 	}
 	repeated := func(other expected) bool { return other.known == e.known && other.date == date }
 	if date.At+lapse > t.now() && date.At <= t.now()+maxDate+lapse && !slices.ContainsFunc(t.expected, repeated) {
@@ -81,18 +89,12 @@ func (t *Table) isOpen(e expected) bool { return !e.isStored() && t.holds(e) }
 
 func (t *Table) isBacked(e expected) bool {
 	h := t.host
-	if e.bid.Pledged { // voters may refuse to hold it, and no further copy would then get it stored
-		return false
-	}
-	if e.unseconded { // its run may be far back in a simulator's queue
-		return false
-	}
-	// After one region's loss it would need a slow disk, and be stored later than a request waits.
-	if p := t.planned(); p.slow != 0 && (p.live&^p.slow).Len() <= h.Roster.Majority() {
-		return false
-	}
 	entry := h.Roster.RegionOf(e.date.Entry)
-	return e.told && (e.held.Has(h.Self.Region) || e.held.Without(entry) != 0) && !t.unreliable.Has(entry) && t.makeMost(e.held|e.date.To&^t.Silent())
+	// The entry's region hears of a second opinion a round trip late. It alone cannot make a bid win, so it need not wait.
+	if e.unwelcome || e.unseconded && entry != h.Self.Region {
+		return false
+	}
+	return e.told && (e.held.Has(h.Self.Region) || e.held.Without(entry) != 0) && !t.isWary(e) && !t.unreliable.Has(entry) && t.makeMost(e.held|e.date.To&^t.Silent())
 }
 
 // isDelayed reports whether a bid was sent to enough regions, but now needs one that is silent or slow to store.

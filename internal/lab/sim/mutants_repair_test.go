@@ -2,7 +2,7 @@ package sim
 
 var repairMutants = []mutant{
 	{"stake with one opinion enters no register", Available, "replication/seconded.go", "return seconded", "return true"},
-	{"stake with one opinion is not echoed", Available, "visibility/expected.go", "if e.unseconded {", "if false {"},
+	{"stake with one opinion is not echoed", Available, "visibility/expected.go", "e.unseconded && entry != h.Self.Region", "false"},
 	{"an entry relay seeks a late opinion", Available, "replication/entry.go", "r.node.SeekSecond(x.Bid, x.count > 0)", ""},
 	{
 		"a proof names each relay's digest", Kept, "repair/proof.go",

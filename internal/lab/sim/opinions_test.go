@@ -108,7 +108,11 @@ func TestASecondOpinionTakesOneRunAndKeepsNoProposerWaiting(t *testing.T) {
 							s.violate(Available, "a proposer at %v waited %v for a second opinion", r, waited)
 						}
 					}
-					require.Equal(t, 2, b.passedBy.Len())
+					runs := 2
+					if entry == usEast { // no one seconder is on the way to both Europe and Tokyo
+						runs++
+					}
+					require.Equal(t, runs, b.passedBy.Len())
 				}
 			})
 		})

@@ -55,6 +55,7 @@ func TestNoDateWaitsForALateSecondOpinion(t *testing.T) {
 			tellOfStake(t, func(s story, key auction.Key) {
 				s.evenRuns = true
 				s.stake(key, 1, 0, s.follower(usEast))
+				s.runFor(50 * ms) // its answer comes before its date
 				askFor := func(span time.Duration) {
 					for end := s.now + span; s.now < end; s.runFor(20 * ms) {
 						for region := range s.roster.Regions() {

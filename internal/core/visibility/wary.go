@@ -1,0 +1,41 @@
+package visibility
+
+import (
+	"time"
+
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+)
+
+// Voters that each guessed whether a bid will be stored in time would differ, and a loss would then leave them tied.
+// So its entry relay guesses for all, and a wary date has its bid echoed only once it is stored. A voter adds only what
+// may have happened since: a region has fallen silent, or an earlier date from the entry's has lapsed.
+
+// isRisky makes that guess for a bid that has been sent to some regions.
+func (t *Table) isRisky(bid *auction.Bid, to roster.Regions) bool {
+	h, p := t.host, t.planned()
+	leaveSpare := func(regions roster.Regions) bool { return regions.Len() > h.Roster.Majority() }
+	// A region may refuse to hold a pledge, which is never sent again.
+	if bid.Pledged && (h.Level < level.Facts || !leaveSpare(to&^t.Silent()) || h.Peers.ShortOfCPU(h.Now) || h.Peers.Backlog() > 0) {
+		return true
+	}
+	// After one region's loss it would need a slow disk, and be stored later than a request waits.
+	return p.slow != 0 && !leaveSpare(p.live&^p.slow)
+}
+
+// DateBid dates a bid that this relay has found valid, and whose receipts from some regions should be everywhere after a wait.
+// Doubtful is set if a second opinion may be late.
+func (t *Table) DateBid(bid *auction.Bid, to roster.Regions, wait time.Duration, doubtful bool) message.Date {
+	date := t.Date(to, wait)
+	date.Wary = t.host.Level >= level.Facts && (doubtful || t.isRisky(bid, to))
+	return date
+}
+
+func (t *Table) isWary(e expected) bool {
+	if t.host.Level < level.Facts { // a date cannot say
+		return e.unseconded || t.isRisky(e.bid, e.date.To)
+	}
+	return e.date.Wary
+}
