@@ -19,6 +19,7 @@ var (
 	allCores  = int64(min(2*runtime.GOMAXPROCS(0), max(runtime.GOMAXPROCS(0)+1, busyCores)))
 	freeCores = semaphore.NewWeighted(allCores)
 	reserved  sync.Map
+	starting  = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
 )
 
 // sideBySide is t.Parallel for a test that has no load and no blobs.
@@ -43,4 +44,10 @@ func reserve(t *testing.T, cores int64) {
 	require.NoError(t, freeCores.Acquire(t.Context(), cores))
 	t.Cleanup(func() { freeCores.Release(cores) })
 	t.Logf("waited %.0f s for %d cores", time.Since(asked).Seconds(), cores)
+}
+
+// awaitTurnToStart spaces networks' starts. Each fills two cores for a second, and two at once would hold up another test's restart.
+func awaitTurnToStart() {
+	starting <- struct{}{}
+	time.AfterFunc(1500*time.Millisecond, func() { <-starting })
 }

@@ -89,6 +89,7 @@ func startScenario(t testing.TB, s *scenario.Scenario, simulator string) *networ
 
 func (n *network) start(t testing.TB) {
 	t.Helper()
+	awaitTurnToStart()
 	require.NoError(t, n.Start())
 	n.eth = n.Plan.Network()
 }
