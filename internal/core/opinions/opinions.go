@@ -94,6 +94,7 @@ type Panel struct {
 	// entered are the bids that entered here, and lack one.
 	entered []*auction.Bid
 	lags    [roster.MaxRegions]lag
+	ration  ration
 }
 
 // trial is what a relay knows of one bid's opinions.
@@ -114,7 +115,9 @@ type trial struct {
 
 // New returns a panel that knows no opinion. staked, if set, must be safe for concurrent use.
 func New(h *host.Host, w *window.Window, node Node, staked func(*auction.Bid) bool) *Panel {
-	return &Panel{Host: h, Backing: Backing{staked: staked}, window: w, node: node, cases: map[auction.Hash]*trial{}}
+	p := &Panel{Host: h, Backing: Backing{staked: staked}, window: w, node: node, cases: map[auction.Hash]*trial{}}
+	p.ration.refused = map[auction.PublicKey]auction.Slot{}
+	return p
 }
 
 func (p *Panel) trialOf(slot auction.Slot, question auction.Hash) *trial {
@@ -160,6 +163,7 @@ func (p *Panel) Ran(bid *auction.Bid, verdict Verdict) {
 	question := questionOf(bid)
 	t := p.trialOf(bid.Key.Slot, question)
 	t.ranAt = min(t.ranAt, p.Now)
+	p.charge(bid, t, verdict)
 	if t.asked = verdict != NoOpinion; verdict == Passed {
 		news := &message.Judged{Slot: t.slot, Question: question, By: t.by.With(p.Self.Region)}
 		p.Broadcast(slices.Concat(p.Roster.AllVoters(), t.askers), news) // first, or neighbours would hear that it is stored, and ask why
@@ -193,7 +197,7 @@ func (p *Panel) Receive(from host.Route, m message.Message) {
 		if t.by != 0 {
 			p.Send(from, &message.Judged{Slot: t.slot, Question: question, By: t.by})
 		}
-		if a := p.window.Find(m.Bid.Key); m.Run && a.IsOpen() && !t.asked && !t.by.Has(p.Self.Region) && t.by.Len() < needed {
+		if a := p.window.Find(m.Bid.Key); m.Run && a.IsOpen() && !t.asked && !t.by.Has(p.Self.Region) && t.by.Len() < needed && p.admit(&m.Bid, t) {
 			if t.asked = true; !p.Roster.Votes(from.Peer) {
 				t.askers = []roster.RelayID{from.Peer}
 			}
@@ -246,6 +250,7 @@ func (p *Panel) Tick() {
 func (p *Panel) Forget() {
 	oldest := p.window.Oldest()
 	maps.DeleteFunc(p.cases, func(_ auction.Hash, t *trial) bool { return t.slot < oldest })
+	p.ration.forget(oldest)
 	p.backed = maps.Clone(p.backed)
 	maps.DeleteFunc(p.backed, func(_ auction.Hash, slot auction.Slot) bool { return slot < oldest })
 }

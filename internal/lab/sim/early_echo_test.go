@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
-
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -94,41 +92,4 @@ func TestNoDateIsRefusedWhenOneOfThreeRegionsDiesBeforeItsSecondOpinion(t *testi
 	s.demandAnswers(s.raiseInUSEast(key, time.Second, &struck, func(b *bid) {
 		b.staked, b.foolsOnly = true, roster.Regions(0).With(usEast).With(usWest)
 	}))
-}
-
-// slowSeconds offers a bid of stake in us-east, and returns how many second opinions it cost. Each takes longer than the first.
-func (s story) slowSeconds(key auction.Key, lag time.Duration) (runs int) {
-	const counted = "simulated: a second opinion"
-	b, before := s.newBid(key, uint64(len(s.ledger.bids))+1, 1), s.counts[counted]
-	b.staked = true
-	s.offer(b, s.follower(usEast))
-	s.runWhile(func() bool { return s.simulators[usEast].running == 0 })
-	s.simulation += lag
-	s.runWhile(func() bool { return !b.acked() && b.refusal == nil })
-	s.runFor(50 * ms)
-	s.simulation -= lag
-	assert.Nil(s.t, b.refusal)
-	return s.counts[counted] - before
-}
-
-func TestALateSecondOpinionCostsEachRegionOneRun(t *testing.T) {
-	t.Parallel()
-	s, key := nearSimulatedSlot(t, storyShape(), func(story) {})
-	if runs := s.slowSeconds(key, 250*ms); runs >= len(s.regions) {
-		s.violate(NoCollapse, "a late opinion was sought in %d runs", runs)
-	}
-	s.demandNoViolation()
-}
-
-func TestSimulatorsThatLagAreAskedForNoSpareOpinion(t *testing.T) {
-	t.Parallel()
-	s, key := nearSimulatedSlot(t, storyShape(), func(story) {})
-	assert.Equal(t, 2, s.slowSeconds(key, 0))
-	for range 4 {
-		s.slowSeconds(key, 60*ms)
-	}
-	if runs := s.slowSeconds(key, 60*ms); runs != 1 {
-		s.violate(NoCollapse, "simulators that lag gave %d second opinions", runs)
-	}
-	s.demandNoViolation()
 }

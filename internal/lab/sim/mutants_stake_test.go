@@ -11,6 +11,7 @@ var stakeMutants = []mutant{
 	{"a late opinion is asked of one holder in a region", NoCollapse, "opinions/opinions.go", "case t.entered && t.rounds <= leaderRounds:", "case false:"},
 	{"the entry's region echoes stake on its own opinion", Available, "visibility/expected.go", "e.unseconded && entry != h.Self.Region", "e.unseconded"},
 	{"it does so only if the rest outvote it after a loss", Available, "opinions/seconders.go", "< p.Roster.Majority()+2", "< 0"},
+	{"a builder whose block was refused is rationed", BestSold, "opinions/ration.go", "; !rationed {", "; !rationed || true {"},
 	{"a word waits less long for an opinion", Available, "visibility/expected.go", "return overdue", "return lateness"},
 	{"a pledge is echoed while it is stored", Available, "visibility/wary.go", "h.Level < level.Facts ||", "true ||"},
 	{"a voter echoes no pledge that it would not hold", Available, "visibility/expected.go", "if e.unwelcome ||", "if false ||"},

@@ -12,6 +12,7 @@ var echoStories = map[string]string{
 	"a late opinion is asked of one holder in a region":   "TestALateSecondOpinionCostsEachRegionOneRun",
 	"the entry's region echoes stake on its own opinion":  "TestNoDateWaitsForAPromptSecondOpinion",
 	"it does so only if the rest outvote it after a loss": "TestNoDateIsRefusedWhenOneOfThreeRegionsDiesBeforeItsSecondOpinion",
+	"a builder whose block was refused is rationed":       "TestBlocksThatOneSimulatorPassesFillNoOther",
 	"a word waits less long for an opinion":               "TestNoDateWaitsForALateSecondOpinion",
 	"a pledge is echoed while it is stored":               "TestNoDateWaitsForAPledge",
 	"a voter echoes no pledge that it would not hold":     "TestNoDateIsRefusedForAPledgeThatMostRegionsWillNotHold",
