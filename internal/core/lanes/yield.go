@@ -131,20 +131,17 @@ func (k *Keeper) mark(m *message.Lowered) {
 	}
 }
 
-// isLast reports whether cutting a bid may leave its auction with none. An older bid does not count, as it may be being cut for this one.
+// isLast reports whether cutting a bid may leave its auction with none. One that was lowered sooner does not count, as it may be being cut for this one.
+// Keys settle a tie, since relays may not agree on any other time.
 func (k *Keeper) isLast(bid *auction.Bid) bool {
 	a := k.window.Find(bid.Key)
 	if a == nil || a.Register.Top() != nil {
 		return false
 	}
-	visibleAt, stored := a.Lanes().Of(bid.Rank.Builder).Reaches(bid)
-	if !stored {
-		visibleAt = host.Forever
-	}
 	return !slices.ContainsFunc(a.Lanes().Live(), func(lane *register.Register) bool {
 		top := lane.Steps()[len(lane.Steps())-1]
 		other := top.Bid
 		return other.Key == bid.Key && !other.IsCut() && !top.PassedOver && other.Rank.Builder != bid.Rank.Builder &&
-			cmp.Or(cmp.Compare(k.threatenedFrom(other), k.loweredFrom(bid)), cmp.Compare(top.VisibleAt, visibleAt)) > 0
+			cmp.Or(cmp.Compare(k.threatenedFrom(other), k.loweredFrom(bid)), slices.Compare(other.Rank.Builder[:], bid.Rank.Builder[:])) > 0
 	})
 }

@@ -242,6 +242,8 @@ func (s story) bidOnWhatALoneRelayHeard(restarts bool) (breach error) {
 		s.stop(lone, crash, 50*ms)
 	}
 	s.runFor(700 * ms)
+	// Each relay's time away is drawn, so a quorum may not be back yet.
+	s.runWhile(func() bool { return s.follower(tokyo).process.node.Ready(s.follower(tokyo).clocks()) != nil })
 	b := s.newBid(key, 5, 1)
 	s.offer(b, s.follower(tokyo))
 	if s.runFor(600 * ms); !b.acked() {
