@@ -71,6 +71,7 @@ On a VM that keeps its memory, touching the heap ahead gained nothing, as the ta
 | It remembers whether a header commits stake | That had been 129 ms in nine bursts |
 | It no longer parses its file of sales as an older release's | That had been 14 ms of each start |
 | The mock simulator skips proofs, as it did blobs | Its handler fell from 197 to 114 ms in nine bursts |
+| The load checks a header's signature once, however many relays served it | Those checks had been 770 ms in nine slots, just after each burst |
 | The lab's engine skips both | Their JSON had been a fifth of the lab's CPU in a burst of real blocks. Settled rounds came in time in three slots of four, where they had in none to two |
 | The shaper never reads its alarm, and an interface's queue is a list | The shaper fell from 1,272 to 1,156 ms in nine bursts, in single runs |
 | `e2e` starts one network in 1.5 s for each two cores | Not timed by itself |

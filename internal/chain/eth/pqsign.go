@@ -68,7 +68,7 @@ func (b OnChainBuilder) sign(network *Network, fork Fork, slot auction.Slot, roo
 // verifyIn checks a signature in a fork's scheme. One of the other scheme is invalid.
 func verifyIn(fork Fork, key auction.PublicKey, root auction.Hash, domain Domain, signature []byte) bool {
 	if fork < Izar {
-		return len(signature) == bls.SignatureSize && bls.VerifyOnce(key, root, domain, Signature(signature))
+		return len(signature) == bls.SignatureSize && VerifyOnce(key, root, domain, Signature(signature))
 	}
 	pq, ok := AsPQ(key)
 	return ok && len(signature) == izar.SignatureSize && xmss.Verify(pq, hashPair(root, auction.Hash(domain)), xmss.Signature(signature)) == nil

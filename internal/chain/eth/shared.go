@@ -40,4 +40,5 @@ var (
 	KeyFromSeed    = bls.KeyFromSeed
 	ParseSecretKey = bls.ParseSecretKey
 	Verify         = bls.Verify
+	VerifyOnce     = bls.VerifyOnce
 )

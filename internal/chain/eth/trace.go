@@ -145,7 +145,7 @@ func (t SignedTrace) Signed(network *Network, key *SecretKey) SignedTrace {
 
 // Verify checks the builder's signature.
 func (t SignedTrace) Verify(network *Network) error {
-	if !bls.VerifyOnce(t.Builder, rootOf(t.message()), network.BuilderDomain(), t.Signature) {
+	if !VerifyOnce(t.Builder, rootOf(t.message()), network.BuilderDomain(), t.Signature) {
 		return auction.Refuse(auction.BadSignature, "invalid builder signature")
 	}
 	return nil

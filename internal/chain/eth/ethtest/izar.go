@@ -72,7 +72,7 @@ func signPQ(key *eth.SecretKey, root auction.Hash, domain eth.Domain) izar.Signa
 // verify checks the post-quantum signature if there is one, by the library alone.
 func verify(key auction.PublicKey, root auction.Hash, domain eth.Domain, bls phase0.BLSSignature, pq *izar.Signature) bool {
 	if pq == nil {
-		return eth.Verify(key, root, domain, eth.Signature(bls))
+		return eth.VerifyOnce(key, root, domain, eth.Signature(bls))
 	}
 	return library.XmssVerify(library.XmssPublicKey(key[izar.KeyPrefix:]), padded(SigningRoot(root, domain)), library.XmssSignature(*pq)) == nil
 }

@@ -68,7 +68,7 @@ func (h Header) Check(network *eth.Network, relay auction.PublicKey, key auction
 		return err
 	case auction.PublicKey(h.Message.Pubkey) != relay:
 		return fmt.Errorf("header is signed by %s, not by the relay", h.Message.Pubkey)
-	case !eth.Verify(relay, root, network.BuilderDomain(), eth.Signature(h.Signature)):
+	case !eth.VerifyOnce(relay, root, network.BuilderDomain(), eth.Signature(h.Signature)):
 		return errors.New("header has an invalid signature")
 	case h.ParentHash() != key.Parent:
 		return fmt.Errorf("header builds on %s, not on %s", h.ParentHash(), key.Parent)
