@@ -73,7 +73,7 @@ Full blocks gain more. These are single runs, on shared cores.
 - **A listing:** a payload's keys leave as a piece during its validation, so that the manifest is small and holders check a delta before it comes. For lone bids it took those two stages from 4.1 to 2.2 ms. On 40 relays the manifest came 1.1 ms sooner and then waited for the chunks: a launch of `osprey-pool` took 25.2, 26.9 and 24.5 ms with it, and 25.5, 26.4 and 24.5 without. On the simulator's small machines its extra message slowed `kestrel`'s median by 4 to 13 ms, and failed `TestKestrelBurstReachesEveryRelay`.
 - **Chunks of 32 KB.** A large launch took 37.3, 43.4 and 37.1 ms, against 40.1, 39.4 and 37.5.
 - **Reading a delta's steps in batches,** with their sources touched first and copies of fixed size. It took the check from 0.83 to 0.79 ms in one benchmark, and from 0.90 to 0.74 in another. On running relays it stayed at 1.0. Nearly half of it is SHA-256.
-- **Coding a list on four cores.** Sampled calls took 0.4 to 1.0 ms, but the benchmark's mean stayed at 1.6 to 1.7. My guess is that on a busy machine one part often waits milliseconds for its core.
+- **Coding a list on four cores.** Sampled calls took 0.4 to 1.0 ms, but the benchmark's mean stayed at 1.6 to 1.7. My guess is that on a busy machine one part often waits milliseconds for its core. It was [later built](payload-costs.md) so that no part waits for one.
 - **The simulator as a judge of the neighbours' wait.** It showed no gain in `osprey`, when stamps still followed a fixed plan.
 
 ## Not built

@@ -51,13 +51,6 @@ def before(place: str, *code: str) -> tuple[str, str]:
 TRACE, JOB, BID, PUT = "trace.BlockHash", "job.Bid.Rank.BlockHash", "bid.Rank.BlockHash", "put.entry.Bid.Rank.BlockHash"
 EDITS = {
     "cmd/tollgate/relay.go": [before("heap.Limit()\n\tcores", "trial.Self = int(setup.Self.ID)\n")],
-    "internal/base/heap/huge_linux.go": [
-        ("runtime.KeepAlive(blocks)\n\tdebug.FreeOSMemory()", """var places []uintptr
-for _, block := range blocks { places = append(places, uintptr(unsafe.Pointer(&block[0]))) }
-runtime.KeepAlive(blocks)
-debug.FreeOSMemory()
-for _, at := range places[:len(places)*trial.Int("TOUCH", 0)] { unix.Syscall(unix.SYS_MADVISE, at, blockBytes, unix.MADV_POPULATE_WRITE) }"""),
-        before('"runtime"', '"unsafe"\n')],
     "internal/lab/load/bidding.go": [
         before("a.asked.Store(true)\n\t\tswitch", mark("make0", "bid.Trace.BlockHash", "a.relay+1"), "defer ", mark("make1", "bid.Trace.BlockHash", "a.relay+1"))],
     "internal/ingest/validation/validation.go": [

@@ -1,8 +1,6 @@
 package eth
 
 import (
-	"github.com/ethereum/go-ethereum/crypto"
-
 	"github.com/tollgate-relay/tollgate/internal/chain/submission"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -23,7 +21,7 @@ func FindRoot(fork Fork, p payload.Payload, roots []auction.Hash) (none auction.
 		transactions[i] = piece.Data
 	}
 	trie := TransactionsTrie(TrieLeaves(transactions), func(i int) []byte { return transactions[i] })
-	accessList := auction.Hash(crypto.Keccak256Hash(b.AccessList...))
+	accessList := hashOfList(b.AccessList)
 	for _, root := range roots {
 		if frame.BlockHash(trie, root, accessList) == frame.Trace.BlockHash {
 			return root, nil

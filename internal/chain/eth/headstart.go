@@ -1,11 +1,10 @@
 package eth
 
 import (
+	"hash"
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
@@ -28,7 +27,7 @@ type HeadStart struct {
 	mu                 sync.Mutex
 	list, transactions line
 	runs               payload.Payload
-	keccak             crypto.KeccakState
+	keccak             hash.Hash
 	finished           atomic.Bool
 }
 
@@ -60,7 +59,7 @@ func (l *line) start() {
 
 // HeadStart begins one payload.
 func (v *Validator) HeadStart(slot auction.Slot) *HeadStart {
-	h := &HeadStart{validator: v, slot: slot, keccak: crypto.NewKeccakState()}
+	h := &HeadStart{validator: v, slot: slot, keccak: newListHasher()}
 	h.list.work, h.transactions.work = h.hashRuns, h.examine
 	return h
 }

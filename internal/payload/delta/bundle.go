@@ -38,8 +38,6 @@ type bundle struct {
 type member struct {
 	name   auction.Hash
 	offset int
-	// position is among the pieces that the bundle was made from.
-	position int
 }
 
 func shortName(piece *payload.Piece) uint64 { return binary.LittleEndian.Uint64(piece.Name[4:]) }
@@ -105,32 +103,23 @@ func (b *bundler) bundle(d payload.Delta, sent func(auction.Hash) bool) payload.
 // place returns each piece's memo. In a flood it makes bundles of the new ones.
 func (b *bundler) place(pieces payload.Payload, flood bool) []memo {
 	var made []*bundle
-	memos, bytes := make([]memo, len(pieces)), 0
+	memos := make([]memo, len(pieces))
 	for i := range pieces {
 		piece := &pieces[i]
 		m, known := b.recent[shortName(piece)]
 		if flood && !known && len(piece.Data) > 0 && len(piece.Data) <= maxBundled {
-			if len(made) == 0 || bytes+len(piece.Data) > payload.RunBytes {
-				made, bytes = append(made, new(bundle)), 0
+			if len(made) == 0 || len(made[len(made)-1].Data)+len(piece.Data) > payload.RunBytes {
+				made = append(made, &bundle{Piece: payload.Piece{Data: make([]byte, 0, payload.RunBytes)}})
 			}
 			m.bundle = made[len(made)-1]
-			m.member, m.bundle.members = len(m.bundle.members), append(m.bundle.members, member{piece.Name, bytes, i})
-			bytes += len(piece.Data)
+			m.member, m.bundle.members = len(m.bundle.members), append(m.bundle.members, member{piece.Name, len(m.bundle.Data)})
+			m.bundle.Data = append(m.bundle.Data, piece.Data...)
 		}
 		m.usedAt = b.count
 		memos[i], b.recent[shortName(piece)] = m, m
 	}
-	fill(made, pieces)
+	for _, bundle := range made {
+		bundle.Piece = payload.NewPiece(bundle.Data)
+	}
 	return memos
-}
-
-// fill copies and hashes new bundles on several cores, since their upload cannot begin before.
-func fill(made []*bundle, pieces payload.Payload) {
-	mustShare(len(made), func(i int) {
-		data := make([]byte, 0, payload.RunBytes)
-		for _, m := range made[i].members {
-			data = append(data, pieces[m.position].Data...)
-		}
-		made[i].Piece = payload.NewPiece(data)
-	})
 }

@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	"github.com/tollgate-relay/tollgate/internal/base/guard"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/payload"
@@ -50,13 +49,6 @@ func (c *Coder) Code(slot auction.Slot, p payload.Payload) payload.Payload {
 func (c *Coder) try(work func()) {
 	if guard.Run(func() error { work(); return nil }) != nil {
 		*c = Coder{}
-	}
-}
-
-// mustShare passes a task's panic on to try.
-func mustShare(count int, task func(i int)) {
-	if err := cores.Share(count, func(i int) error { task(i); return nil }); err != nil {
-		panic(err)
 	}
 }
 

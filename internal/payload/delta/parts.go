@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync"
 
+	"github.com/tollgate-relay/tollgate/internal/base/cores"
 	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
@@ -18,7 +19,9 @@ func code(known *memory, list []byte) payload.Delta {
 	matchers, _ := spareMatchers.Get().(*[maxParts]matcher)
 	defer spareMatchers.Put(matchers)
 	parts := partsOf(list)
-	mustShare(len(parts), func(i int) { matchers[i].run(known, parts[i]) })
+	if err := cores.Share(len(parts), func(i int) error { matchers[i].run(known, parts[i]); return nil }); err != nil {
+		panic(err) // for the Coder's own guard
+	}
 	w := writer{memory: known}
 	for i := range parts {
 		w.write(&matchers[i])
