@@ -9,6 +9,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/node"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/payload/courier"
 	"github.com/tollgate-relay/tollgate/internal/peer/abridge"
 	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
@@ -66,6 +67,9 @@ func (r *Relay) sendPayload(e host.SendPayload) {
 		sent = func(bytes int) {
 			r.driver.step(node.Leaving{To: *e.AwaitedBy, Ref: e.Ref, Takes: time.Duration(bytes) * 8 * time.Second / time.Duration(r.linkBits())})
 		}
+	}
+	if e.Neighbours != nil {
+		r.payloads.Soon(func(c *courier.Courier) { c.SetNeighbours(e.Ref.Slot, e.Neighbours) })
 	}
 	r.payloads.Send(e.To, e.Ref, message.Encode(e.Message), urgencies[e.Urgency], sent)
 }

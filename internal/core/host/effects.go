@@ -40,6 +40,8 @@ type SendPayload struct {
 	Urgency Urgency
 	// Metered, if set, is the bid whose bytes count against its region's window. Shipped follows.
 	Metered *auction.Bid
+	// Neighbours, if set, may forward the stripes of this payload and of its slot's later ones.
+	Neighbours []roster.RelayID
 	// AwaitedBy, if set, is a relay that needs it for a signed block. Leaving follows.
 	AwaitedBy *Route
 }

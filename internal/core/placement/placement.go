@@ -3,6 +3,7 @@
 // A payload is sent in stripes. Each stripe goes to a different relay of the first
 // group, which forwards it to one relay of every other group, and each of those to the
 // rest of its own. So every interface sends about one copy, however many relays get one.
+// The courier also sends stripes Through the first group's neighbours, which leaves each less than that.
 package placement
 
 import (

@@ -92,6 +92,7 @@ func (r *Replicator) launch(upload Upload, holders placement.Placement) (*window
 func (r *Replicator) copyTo(upload Upload, holders placement.Placement, date *message.Date) {
 	if r.Striped(holders) {
 		send := host.SendPayload{To: holders, Ref: upload.Bid.Ref(), Message: r.order(upload, holders, date), Urgency: host.Normal}
+		send.Neighbours = r.Peers.QuickVoters(r.Self.Region, r.Now)
 		if !upload.Metered {
 			send.Metered = upload.Bid
 		}

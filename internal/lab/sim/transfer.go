@@ -131,6 +131,9 @@ func (p *process) sendPayload(send host.SendPayload) {
 	}
 	note := codec.Marshal(new(len(w.notes)))
 	w.notes = append(w.notes, w.overTheWire(send.Message))
+	if send.Neighbours != nil {
+		p.carrier.SetNeighbours(send.Ref.Slot, send.Neighbours)
+	}
 	p.carrier.Send(send.To, send.Ref, note, transport.Normal, func(bytes int) {
 		if send.Metered != nil {
 			p.stepAfter(0, node.Shipped{Bid: send.Metered, Bytes: bytes})

@@ -23,8 +23,8 @@ type heldBack struct {
 // pass keeps a peer's chunk, and sends it on along its route.
 func (c *Courier) pass(now time.Duration, from roster.RelayID, head Message, chunk *Chunk) {
 	overtaken := slices.ContainsFunc(c.assemblies, func(a *assembly) bool { return a.origin == from && a.ref != nil })
-	// A blob goes alone, by a relay that its manifest may never pass.
-	mayWait := chunk.Manifest == nil && len(chunk.Route) > 1 && len(chunk.Pieces) > 1 && !overtaken
+	// A blob goes alone, by a relay that its manifest may never pass. Nor does that pass a forwarder that is no holder.
+	mayWait := chunk.Manifest == nil && len(chunk.Route) > 1 && len(chunk.Pieces) > 1 && !overtaken && slices.Contains(chunk.Reaches, c.self)
 	for _, m := range c.copies(head, *chunk, chunk.Route.Next(c.self)) {
 		if mayWait && slices.Contains(chunk.Route[0], m.Chunk.Route.Head()) {
 			c.held = append(c.held, heldBack{m, from, now + neighboursWait})

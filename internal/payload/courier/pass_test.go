@@ -29,7 +29,7 @@ func TestNeighboursGetTheirStripesAfterOtherRegions(t *testing.T) {
 	out, p := new(outbox), numbered(10)
 	c := New(1, out, 1<<20)
 	stripe := func(now time.Duration, from roster.RelayID, piece int, route placement.Placement) []roster.RelayID {
-		c.Receive(now, from, &Message{Chunk: &Chunk{Route: route, Pieces: p[2*piece:][:2]}})
+		c.Receive(now, from, &Message{Chunk: &Chunk{Route: route, Reaches: []roster.RelayID{1}, Pieces: p[2*piece:][:2]}})
 		return out.take()
 	}
 	require.Equal(t, []roster.RelayID{20, 10}, stripe(0, 0, 0, placement.Placement{{1, 2}, {10, 11}, {20}}))
@@ -42,4 +42,7 @@ func TestNeighboursGetTheirStripesAfterOtherRegions(t *testing.T) {
 	require.Equal(t, time.Millisecond+neighboursWait, c.NextWake())
 	c.Tick(c.NextWake())
 	require.Equal(t, []roster.RelayID{3}, out.take())
+
+	c.Receive(time.Second, 5, &Message{Chunk: &Chunk{Route: placement.Placement{{1, 2}, {10}}, Reaches: []roster.RelayID{2, 10}, Pieces: p[8:]}})
+	require.Equal(t, []roster.RelayID{10, 2}, out.take(), "no manifest comes to a forwarder that is no holder")
 }

@@ -118,7 +118,7 @@ func (c *Courier) stripe(head Message, to placement.Placement, pieces payload.Pa
 		if chunk.Size() < least {
 			break
 		}
-		c.forward(head, Chunk{Reaches: c.with(to), Pieces: chunk}, c.nextStripe(to).From(c.self))
+		c.forward(head, Chunk{Reaches: c.with(to), Pieces: chunk}, c.routeOf(head.Slot, to, chunk).From(c.self))
 		pieces = pieces[len(chunk):]
 	}
 	return pieces

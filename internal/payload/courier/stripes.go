@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/payload"
 )
 
 // A relay of the first region is on every region's way, so no further region can stand in for it. But it is close, so
@@ -14,6 +16,9 @@ import (
 
 // A forwarder has waitFactor times as long as any has lately taken to confirm a stripe. leastWait allows for a report that waits for a ride.
 const leastWait, waitFactor = 15 * time.Millisecond, 2
+
+// A chunk of up to fewPieces has runs of one builder's list or transactions, which other builders' bids do not share.
+const fewPieces = 16
 
 // handover is a stripe that its first forwarder has yet to confirm.
 type handover struct {
@@ -26,6 +31,9 @@ func (h *handover) forwarder() roster.RelayID { return h.Chunk.Route.Head() }
 // stripes is what an origin knows of its forwarders.
 type stripes struct {
 	turn int
+	// neighbours may forward for one slot, whether or not they are holders. The next may have another roster.
+	neighbours []roster.RelayID
+	slot       auction.Slot
 	// handed are oldest first. Only the oldest is timed, from no sooner than firstSince, as the others may be queued behind it.
 	handed     []*handover
 	firstSince time.Duration
@@ -53,6 +61,25 @@ func (c *Courier) nextStripe(to placement.Placement) placement.Placement {
 		}
 	}
 	return stripe
+}
+
+// SetNeighbours names the relays of this one's region that may forward its stripes.
+func (c *Courier) SetNeighbours(slot auction.Slot, relays []roster.RelayID) {
+	c.stripes.slot, c.stripes.neighbours = slot, relays
+}
+
+// routeOf is nextStripe, but gives neighbours that are not holders their turns. Only a holder knows what other
+// entry relays have sent, and leaves that out. So the rest get only large pieces that no other relay is known to have.
+func (c *Courier) routeOf(slot auction.Slot, to placement.Placement, chunk payload.Payload) placement.Placement {
+	route, s := c.nextStripe(to), &c.stripes
+	known := func(r *record) bool { return r != nil && len(r.at) > 0 }
+	if slot != s.slot || len(route) < 2 || len(chunk) > fewPieces || slices.ContainsFunc(c.findAll(slot, keysOf(chunk)), known) {
+		return route
+	}
+	if able := slices.DeleteFunc(slices.Clone(s.neighbours), func(id roster.RelayID) bool { return id == c.self || s.isStalled(id) }); len(able) > len(route[0]) {
+		return route.Through(able[s.turn%len(able)])
+	}
+	return route
 }
 
 // transmit sends a chunk, and times it if other regions wait for a forwarder that another could replace.

@@ -91,3 +91,26 @@ func TestNoStripeIsSentAgainWhileAQueueExplainsItsWait(t *testing.T) {
 	assert.Empty(t, o.tick(leastWait), "all are usually slow")
 	assert.Len(t, o.tick(3*leastWait), 2)
 }
+
+func TestNeighboursShareTheStripesThatNoHolderCouldLeaveOut(t *testing.T) {
+	o, holders := newOrigin(time.Millisecond), placement.Placement{{1, 2, 3}, {10, 11}}
+	o.SetNeighbours(0, []roster.RelayID{0, 1, 2, 3, 4, 5})
+	assert.Subset(t, holders[0], o.send(5), "they are another slot's")
+	o.SetNeighbours(1, []roster.RelayID{0, 1, 2, 3, 4, 5})
+	assert.ElementsMatch(t, []roster.RelayID{1, 2, 3, 4, 5}, o.send(5))
+	for _, m := range o.sent {
+		assert.Subset(t, m.Chunk.Route.Relays(), holders.Relays())
+	}
+
+	o.sent = nil
+	for n := range byte(5) {
+		known := payload.NewPiece(slices.Repeat([]byte{200 + n}, ChunkBytes))
+		o.Placed(1, holders[1], known.Name)
+		o.Forward(1, holders, payload.Payload{known})
+	}
+	o.Forward(1, holders, numbered(3*ChunkBytes))
+	require.Greater(t, len(o.sent), 10)
+	for _, m := range o.sent {
+		assert.Contains(t, holders[0], m.Chunk.Route.Head())
+	}
+}
