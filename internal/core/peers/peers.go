@@ -18,6 +18,8 @@ const (
 	RegionSilence = 600 * time.Millisecond
 	// newsOverdue is about the longest that gossip takes to spread a reply from a region.
 	newsOverdue = 160 * time.Millisecond
+	// feedRound is the longest that a follower goes without news while all is well.
+	feedRound = 70 * time.Millisecond
 )
 
 type presence struct {
@@ -38,6 +40,8 @@ type View struct {
 	lag    lag
 	// between has a row of round trips for each region.
 	between []time.Duration
+	// fedAt is when a follower last had news.
+	fedAt time.Duration
 }
 
 // NewView returns a view in which nobody has been heard from.
@@ -66,6 +70,7 @@ func (v *View) Heard(from roster.RelayID, state *message.State, now time.Duratio
 	case !v.self.Voter && region == v.self.Region:
 		copy(v.paths[:len(v.regions)], state.Paths)
 		copy(v.between, state.Links)
+		v.fedAt = now
 	case linked:
 		v.noteLinks(region, state.Paths)
 		v.links[at].measure(state, now)
@@ -138,6 +143,9 @@ func (v *View) Reachable(region roster.Region, now time.Duration) bool {
 
 // Quiet reports whether news of a region is overdue.
 func (v *View) Quiet(region roster.Region, now time.Duration) bool {
+	if !v.self.Voter { // its upstream may have heard since
+		now = max(v.fedAt, now-feedRound)
+	}
 	return now-v.regions[region].at > v.RoundTrip(region)+newsOverdue+2*v.Queueing()
 }
 

@@ -137,3 +137,15 @@ func TestOnePauseDoesNotMakeTheCoresCountAsFull(t *testing.T) {
 	assert.False(t, isFullAfter(11*time.Second))
 	assert.True(t, isFullAfter(30*time.Millisecond, 30*time.Millisecond))
 }
+
+func TestAFollowerBlamesNoRegionForTheWaitBetweenItsFeeds(t *testing.T) {
+	v := NewView(rostertest.Voters(1, 3, 1), roster.Member{ID: 9})
+	feed := func(age time.Duration) {
+		v.Heard(0, &message.State{Asked: message.Stamp{At: now}, Presence: []message.Presence{{}, {Age: age}}, Paths: make([]message.Path, 3)}, now)
+	}
+	feed(newsOverdue + time.Millisecond)
+	assert.True(t, v.Quiet(1, now), "its upstream finds it quiet")
+	feed(newsOverdue - time.Millisecond)
+	assert.False(t, v.Quiet(1, now+feedRound))
+	assert.True(t, v.Quiet(1, now+feedRound+2*time.Millisecond), "the feed itself is overdue")
+}
