@@ -12,7 +12,7 @@ Passing one copy on from holder to holder would save about 350 ms of that. It wa
 
 ## The rule
 
-A bid is **heavy** if the network takes over 200 ms to carry it, which is longer than any round trip, so that agreeing costs less than colliding. It leaves only with the right of way. [The manual](../docs/dev/pacing.md#the-right-of-way) has the rest.
+A bid is **heavy** if the network takes over 200 ms to carry it, which is longer than any round trip, so that agreeing costs less than colliding. It leaves only with the right of way. [One window](one-window.md) has since replaced it.
 
 Three things say that a bid is heavy: the stated rate, the last two large launches, or, before there are any, its own upload. The last is the builder's to choose, so it holds nobody until the bid has passed its checks.
 Bytes are kept back until then, so a wrong guess at the onset costs an upload and no copies.

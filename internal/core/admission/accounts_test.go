@@ -36,7 +36,7 @@ func TestOnlyAMembersBytesLeaveUnchecked(t *testing.T) {
 		require.Equal(t, []Validate{{Request: request}}, r.jobs)
 		r.asked()
 		r.finish(request, nil)
-		r.wait(lostAfter)
+		r.wait(longestFlight)
 	}
 	assert.Len(t, r.started, 5)
 	r.offer(inListedName("b", 1), 10)

@@ -2,8 +2,8 @@
 //
 // A bid is screened unread (screen.go), and waits at the relay that took it (queue.go). That relay
 // tells its region's scheduler of the best that it has (grants.go). The scheduler grants the best of
-// the region as fast as the network stores them (scheduler.go, flights.go, gauge.go), unless another region would
-// overtake it (yield.go, lull.go). The bid is then uploaded and handed to replication (upload.go). Most bids never get that far: they are
+// the region while the window has room (scheduler.go, window.go, cost.go, heavy.go), unless another region would
+// overtake it (rivals.go, race.go). The bid is then uploaded and handed to replication (upload.go). Most bids never get that far: they are
 // outbid while they wait, having cost neither a signature check nor a byte of payload.
 //
 // A bid's value is only a claim until it has been checked, so it competes only on its sender's
@@ -115,8 +115,9 @@ type Admission struct {
 
 	// lent is set while the scheduler lets this relay send one bid unasked.
 	lent bool
-	// pace is its last word on the network.
+	// pace is its last word on the network, and fullUntil on further copies.
 	pace      message.Pace
+	fullUntil time.Duration
 	scheduler scheduler
 	watch     watch
 }
@@ -132,7 +133,7 @@ func New(h *host.Host, config Config) *Admission {
 		a.pools[class] = newPool()
 	}
 	a.watch.Host = h
-	a.scheduler = scheduler{flights: flights{watch: &a.watch, regions: config.Replicator, prospects: config.Replicator, Host: h, transferTime: config.Replicator.TransferTime}, bar: config.Replicator.Bar, underway: config.Replicator.Underway, strangersDisk: &a.strangersDisk}
+	a.scheduler = scheduler{flights: flights{watch: &a.watch, regions: config.Replicator, prospects: config.Replicator, Host: h, transferTime: config.Replicator.TransferTime}, bar: config.Replicator.Bar, underway: config.Replicator.Underway, strangersDisk: &a.strangersDisk, waitingSince: host.Forever}
 	return a
 }
 
@@ -149,7 +150,7 @@ func (a *Admission) Receive(from host.Route, m message.Message) {
 	case *message.Valid:
 		a.overtake(&m.Bid)
 		a.scheduler.proved(&m.Bid)
-		a.scheduler.onLaunch(from.Peer, m)
+		a.scheduler.onValid(from.Peer, m)
 		if from.Peer != a.Self.ID {
 			a.strangersDisk.charge(a.Now, diskTime(m.StrangersBytes))
 			if len(m.SentTo) > 0 {
@@ -158,8 +159,12 @@ func (a *Admission) Receive(from host.Route, m message.Message) {
 		}
 	case *message.Lull:
 		a.scheduler.onLull(m)
-	case *message.Way:
-		a.scheduler.onWay(from.Peer, m)
+	case *message.Launches:
+		a.scheduler.onLaunches(from.Peer, m)
+	case *message.Copied:
+		a.scheduler.onCopied(from, m)
+	case *message.NoRoom:
+		a.fullUntil = a.Now + m.For
 	case *message.Grant:
 		a.onGrant(m)
 	case *message.Loan:

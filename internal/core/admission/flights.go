@@ -11,20 +11,10 @@ import (
 )
 
 const (
-	// launchBytes is what a bid's messages, checks and syncs cost, in bytes of payload.
-	launchBytes = 100_000
 	// unknownBytes is the least that an unfinished upload is taken to bring, since a burst's first bids are far larger than those before.
 	unknownBytes = 1_000_000
-	// A bid counts as in flight for lostAfter. One that has left whole is timed for up to longestFlight.
-	lostAfter, longestFlight = 1500 * time.Millisecond, 6 * time.Second
-	// overduePercent is how much of its delay so far counts for a bid that has yet to be stored.
-	overduePercent = 75
-	// The whole network's backlog counts too, since a region that has launched little would not know of it. A few starved holders can cause usualBacklog.
-	usualBacklog = 400 * time.Millisecond
-	// What a delay has over calmDelay is a queue, to which every region that launches has added.
-	calmDelay = 50 * time.Millisecond
-	// A relay is stuck if a bid left it stuckAfter ago, or stuckFactor times the usual delay, and neither that nor a later one has been stored.
-	stuckAfter, stuckFactor = 600 * time.Millisecond, 4
+	// A bid that has left whole is timed for up to timedFor.
+	timedFor = 6 * time.Second
 	// An upload is passed over if it reports no bytes for stall, or is unfinished after uploadHold. Only its
 	// builder says when it ends. Neither is less than the delay, since slow relays make slow uploads too.
 	stall, uploadHold = wantRefresh, 200 * time.Millisecond
@@ -42,13 +32,15 @@ type flight struct {
 	reserved, uploading bool
 	// bytes have left, and kept will follow if the bid passes its checks.
 	bytes, kept int
-	// hadWay is set if it was granted the right of way.
-	hadWay bool
-	// delay is the longest that any of its receipts took, beyond the round trip.
+	// alone is set if it was granted the whole window.
+	alone bool
+	// expected is the delay of a megabyte, as known at its grant.
+	expected time.Duration
+	// quickest is the least that any other region's receipt took, beyond the round trip.
 	receipts roster.Regions
-	delay    time.Duration
+	quickest time.Duration
 
-	launchedAt, stallsAt, overdueAt, shippedAt, lostAt time.Duration
+	launchedAt, stallsAt, overdueAt, shippedAt time.Duration
 	// A replaceable bid parks no other. A bid is proven once it is valid.
 	replaceable, proven bool
 	// It is passed once it or a better bid is stored.
@@ -64,24 +56,17 @@ func (f *flight) shipped() bool { return f.id != auction.Hash{} }
 // flights are the bids that have lately left a region.
 type flights struct {
 	*host.Host
-	gauge
-	room      room
-	scales    scales
-	watch     *watch
-	regions   Liveness
-	prospects Prospects
-	// No replaceable bid stands in for another, so no region yields those. Each that launches them shares the network until its time here.
-	sharesUntil [roster.MaxRegions]time.Duration
-	// For firm bids a region allows only for queues, and for rivals that are better placed. Those count twice, so that the best keeps its pace.
-	queuesUntil  [roster.MaxRegions]time.Duration
+	delays
+	watch        *watch
+	regions      Liveness
+	prospects    Prospects
 	transferTime func(bytes int) time.Duration
 	list         []*flight
 }
 
 func (fs *flights) launch(from roster.RelayID, key auction.Key, rank auction.Rank) *flight {
-	hold := min(max(uploadHold, fs.foreseen(fs.list).delay(fs.usualBytes)), longestGap)
-	f := &flight{from: from, key: key, rank: rank, reserved: true, uploading: true, launchedAt: fs.Now}
-	f.stallsAt, f.overdueAt, f.lostAt = fs.stallsAt(), fs.Now+hold, fs.Now+max(lostAfter, hold)
+	hold := min(max(uploadHold, fs.delay(fs.Now, fs.usualBytes)), longestFlight)
+	f := &flight{from: from, key: key, rank: rank, reserved: true, uploading: true, quickest: timedFor, expected: fs.delay(fs.Now, 1e6), launchedAt: fs.Now, stallsAt: fs.stallsAt(), overdueAt: fs.Now + hold}
 	fs.list = append(fs.list, f)
 	return f
 }
@@ -92,12 +77,14 @@ func (fs *flights) stallsAt() time.Duration {
 	if fs.watch.anyQueued() {
 		patience = uploadHold
 	}
-	return fs.Now + min(max(patience, fs.usual(fs.Now).delay(0)), longestGap)
+	return fs.Now + min(max(patience, fs.delay(fs.Now, 0)), longestFlight)
 }
 
 // correct takes a relay's word for what it has sent.
 func (fs *flights) correct(from roster.RelayID, m *message.Sent) {
-	at := slices.IndexFunc(fs.list, func(f *flight) bool { return f.from == from && f.rank == m.Rank && !f.reserved })
+	at := slices.IndexFunc(fs.list, func(f *flight) bool {
+		return f.from == from && f.rank == m.Rank && !f.reserved && (f.uploading || !m.Starts()) && !f.refused
+	})
 	if at < 0 {
 		at = slices.IndexFunc(fs.list, func(f *flight) bool { return f.from == from && f.reserved })
 	}
@@ -113,35 +100,39 @@ func (fs *flights) correct(from roster.RelayID, m *message.Sent) {
 	default:
 		f = fs.launch(from, m.Key, m.Rank)
 	}
-	f.key, f.rank, f.reserved, f.bytes, f.stallsAt = m.Key, m.Rank, false, f.bytes+m.Bytes, fs.stallsAt()
-	f.kept = m.Kept
+	f.key, f.rank, f.reserved, f.bytes, f.kept, f.stallsAt = m.Key, m.Rank, false, f.bytes+m.Bytes, m.Kept, fs.stallsAt()
 	f.replaceable = f.replaceable || m.Replaceable
 	if m.ID != (auction.Hash{}) && m.ID != f.id {
 		f.id, f.shippedAt = m.ID, fs.Now
-		fs.timeUpload(fs.Now, fs.Now-f.launchedAt, f.bytes)
+		fs.usualBytes += (f.bytes - fs.usualBytes) / 4
 	}
 	f.uploading, f.refused = f.uploading && !m.Done && !m.Returned, f.refused || m.Returned
 }
 
 func (fs *flights) arrived(f *flight) bool { return fs.Roster.MostRegions(f.receipts.Has) }
 
-// held times a receipt, and reports whether most regions now hold its bid, though that may still be being checked.
+// held notes a receipt, and reports whether most regions now hold its bid, though that may still be being checked.
 func (fs *flights) held(write message.Write, region roster.Region) (arrived bool) {
 	for _, f := range fs.list {
-		if f.id != write.ID || f.from != write.Entry || f.receipts.Has(region) || fs.arrived(f) {
+		if f.id != write.ID || f.from != write.Entry || fs.arrived(f) {
 			continue
 		}
-		f.receipts, f.delay = f.receipts.With(region), max(f.delay, fs.Now-f.shippedAt-fs.Peers.RoundTrip(region))
-		if fs.arrived(f) {
-			fs.timeCopies(fs.Now, f.delay, f.bytes)
-			if !f.cutOff {
-				fs.weigh(f)
-				fs.room.note(fs.Now, f.delay, f.bytes)
-			}
-			arrived = true
+		if region != fs.Self.Region {
+			f.quickest = min(f.quickest, fs.Now-f.shippedAt-fs.Peers.RoundTrip(region))
 		}
+		if f.receipts = f.receipts.With(region); !fs.arrived(f) {
+			continue
+		}
+		if !f.cutOff { // only a fault makes one region far later than another
+			fs.add(fs.Now, f.shippedAt-f.launchedAt, min(fs.Now-f.shippedAt-fs.roundTrip(), 2*f.quickest+usualReceipt), f.bytes)
+		}
+		arrived = true
 	}
 	return arrived
+}
+
+func (fs *flights) roundTrip() time.Duration {
+	return fs.Peers.MajorityRoundTripWithout(fs.regions.Silent(), fs.Now)
 }
 
 func (fs *flights) proved(valid *auction.Bid) {
@@ -164,18 +155,13 @@ func (fs *flights) awaited(f *flight) bool {
 	return f.shipped() && !f.refused && !f.passed && !fs.arrived(f)
 }
 
-// overdue returns how late an awaited bid is already.
-func (fs *flights) overdue(f *flight) lateness {
-	return latenessOf(fs.Now-f.shippedAt-fs.Peers.MajorityRoundTripWithout(fs.regions.Silent(), fs.Now), f.bytes)
-}
-
 // forget drops the flights that no longer count.
 func (fs *flights) forget() {
 	cutOff := len(fs.list) > 0 && fs.Roster.MostRegions(fs.regions.Silent().Has)
 	fs.list = slices.DeleteFunc(fs.list, func(f *flight) bool {
 		f.cutOff = f.cutOff || cutOff
-		timing := f.shipped() && !fs.arrived(f) && fs.Now < f.shippedAt+longestFlight
-		return fs.Now >= max(f.lostAt, f.launchedAt+longestGap) && !timing
+		timing := f.shipped() && !fs.arrived(f) && fs.Now < f.shippedAt+timedFor
+		return fs.Now >= f.launchedAt+longestFlight && !timing
 	})
 }
 
@@ -194,90 +180,24 @@ func (fs *flights) outranked(by []*flight, key auction.Key, rank *auction.Rank) 
 	})
 }
 
-// onTrial reports whether a better firm bid has left whole, and may be about to pass its slow checks.
+// onTrial reports whether a firm bid has left whole, and may be about to pass its slow checks.
 // It has no longer for those than it could have taken over its upload.
-func (fs *flights) onTrial(among []*flight, key auction.Key, rank *auction.Rank) bool {
-	return slices.ContainsFunc(among, func(f *flight) bool {
-		return !f.uploading && !f.refused && !f.replaceable && !f.proven && fs.Now < f.overdueAt && f.key == key && f.rank.Beats(rank) && !fs.doubts(f)
-	})
+func (fs *flights) onTrial(f *flight) bool {
+	return !f.uploading && !f.refused && !f.replaceable && !f.proven && fs.Now < f.overdueAt && !fs.doubts(f)
 }
 
 func (fs *flights) doubts(f *flight) bool { return fs.prospects.Doubts(f.key, &f.rank.Builder) }
 
 // stuck returns the relays whose bids do not land, though no queue explains that.
-func (fs *flights) stuck() (relays []roster.RelayID) {
-	patience := max(stuckAfter, stuckFactor*fs.usualDelay()) + fs.Peers.Backlog()
-	for _, f := range fs.list {
-		if fs.arrived(f) {
+func (fs *flights) stuck(among []*flight) (relays []roster.RelayID) {
+	for _, f := range among {
+		if fs.arrived(f) || f.passed {
 			relays = slices.DeleteFunc(relays, func(id roster.RelayID) bool { return id == f.from })
-		} else if fs.awaited(f) && fs.Now >= f.shippedAt+patience {
+		} else if fs.awaited(f) && fs.Now >= fs.givenUpAt(f) {
 			relays = append(relays, f.from)
 		}
 	}
 	return relays
-}
-
-func (fs *flights) usualDelay() time.Duration { return fs.usual(fs.Now).delay(fs.usualBytes) }
-
-func (fs *flights) usualGap() time.Duration { return fs.usual(fs.Now).gap(fs.usualBytes) }
-
-// foreseen returns the lateness to expect of some flights. A queue shows first in those that are overdue, unless a later one has
-// got through. They count only in part: a fault makes them overdue for ever, and only a further launch can show that it is over.
-func (fs *flights) foreseen(of []*flight) lateness {
-	l := max(fs.usual(fs.Now), latenessOf(fs.Peers.Backlog()-usualBacklog, max(fs.usualBytes, unknownBytes)))
-	for _, f := range slices.Backward(of) {
-		if fs.arrived(f) {
-			break
-		} else if fs.awaited(f) {
-			l = max(l, fs.upload()+fs.overdue(f)*overduePercent/100)
-		}
-	}
-	return l
-}
-
-// shared adds to this region's lateness for the others that are launching. Each would otherwise take the whole network's room for its own.
-func (fs *flights) shared(own lateness) lateness {
-	all, queued := own, lateness(0)
-	if fs.Peers.Backlog() > 0 { // or the delay is this region's own
-		queued = 2 * max(own-latenessOf(calmDelay, fs.usualBytes), 0)
-	}
-	for rival := range fs.Roster.Regions() {
-		all += own/2*lateness(oneIf(fs.Now < fs.sharesUntil[rival])) + queued*lateness(oneIf(fs.Now < fs.queuesUntil[rival]))
-	}
-	return all
-}
-
-// next returns when a launch may follow some flights, or a bid that may be its slot's last.
-func (fs *flights) next(of []*flight) (at, hastened time.Duration) {
-	foreseen, eachByte := fs.shared(fs.foreseen(of)), slowestByte
-	if fs.Peers.Backlog() > usualBacklog {
-		eachByte *= 2
-	}
-	for _, f := range of {
-		gap := foreseen.gapUpTo(f.bytes, eachByte)
-		if f.uploading || fs.awaited(f) {
-			gap = max(gap, fs.untried(fs.Now, f.bytes))
-		}
-		switch {
-		case fs.Now < f.believedUntil(): // its size is known only at its end
-			gap = min(max(gap, foreseen.gap(max(fs.usualBytes, unknownBytes))), f.believedUntil()-f.launchedAt)
-		case f.size() == 0 && !f.shipped(): // it has cost the network nothing
-			continue
-		case f.uploading || f.refused: // its builder could keep that up
-			gap = min(gap, f.overdueAt-f.launchedAt)
-		case fs.arrived(f):
-			gap = min(gap, (fs.upload() + latenessOf(f.delay, f.bytes)).gap(f.bytes))
-		}
-		gap = max(gap, min(fs.onTheWire(f.bytes), longestGap))
-		at, hastened = max(at, f.launchedAt+gap), max(hastened, f.launchedAt+gap/haste)
-	}
-	return at, hastened
-}
-
-// onTheWire returns the least that the interface's stated rate allows for a launch's copies, which is half of what replication expects.
-// That is known at once, where a queue shows only after a round trip.
-func (fs *flights) onTheWire(bytes int) time.Duration {
-	return fs.transferTime(bytes) / 2
 }
 
 // uploads counts the flights that are on their way from their builders, and arranges a tick for when that changes. One

@@ -14,12 +14,10 @@ import (
 const (
 	wantLife = 3 * wantRefresh
 	// maxUnproven is how many of a builder's bids may have had a grant, at all the region's relays, and not yet be known to be valid.
-	// A large one holds the others back for longer, so it counts as several.
+	// A large one holds the others back for longer, so it counts as several once it has failed or is overdue.
 	maxUnproven, unprovenBytes = 6, 1 << 19
 	// maxUploads lets a better bid overtake an upload. More would only share the same cores.
 	maxUploads = 2
-	// haste is how many times sooner a bid is granted if it may be its slot's last.
-	haste = 4
 )
 
 type want struct {
@@ -50,17 +48,25 @@ type scheduler struct {
 	// inUse is set if a relay has reported to this scheduler since its last loan. One that has been replaced sees no flights, and must not go on lending.
 	inUse bool
 	race  race
-	way   way
-	// floors says how well each region is placed, by its latest launches.
-	floors [roster.MaxRegions]time.Duration
+	// words has this region's own too.
+	words [roster.MaxRegions]word
+	// floors says how well each region is placed, until nextOrder.
+	floors    [roster.MaxRegions]time.Duration
+	nextOrder time.Duration
+	// further is the cost of the copies that the region has sent again.
+	further    meter
+	heavyUntil time.Duration
+	// A heavy bid has waited here since waitingSince. The region is out once it has left the empty window to a better one.
+	waitingSince time.Duration
+	out          bool
 }
 
 func (s *scheduler) onWant(from host.Route, m *message.Want) {
 	latest := want{Want: *m, from: from, at: s.Now, since: s.Now}
 	s.inUse = true
 	at := slices.IndexFunc(s.wants, func(w want) bool { return w.from.Peer == from.Peer && w.Key == m.Key })
-	switch {
-	case !m.Valid && s.unproven(m.Rank.Builder) >= maxUnproven:
+	switch unproven, _ := s.unproven(m.Rank.Builder); {
+	case !m.Valid && unproven >= maxUnproven:
 		s.answer(latest, message.Grant{Doubted: &m.Rank.Builder})
 		return
 	case at < 0:
@@ -73,8 +79,8 @@ func (s *scheduler) onWant(from host.Route, m *message.Want) {
 	if !m.Replaceable {
 		s.climb(m.Key, &m.Rank)
 	}
-	if m.Streaming && m.Key == s.race.key {
-		s.betOnTheOpening()
+	if m.Streaming {
+		s.onStream(m.Key)
 	}
 	if m.Probe {
 		s.answer(latest, message.Grant{})
@@ -87,26 +93,20 @@ func (s *scheduler) answer(to want, grant message.Grant) {
 	s.Send(to.from, &grant)
 }
 
-func (s *scheduler) pace() message.Pace {
-	pace := message.Pace{Gap: s.usualGap(), Crowded: s.Now < s.room.noneUntil, Backlog: s.Peers.Backlog()}
-	if pace.Late = s.scarce(); !pace.Late {
-		pace.Light, pace.Untimed = s.light(), !s.scales.known(s.Now)
-	}
-	return pace
-}
-
-func (s *scheduler) unproven(builder auction.PublicKey) (bids int) {
+// unproven counts a builder's launches that would lead if they were valid, and reports whether one has failed or is overdue.
+func (s *scheduler) unproven(builder auction.PublicKey) (bids int, failed bool) {
 	for _, f := range s.list {
-		if f.rank.Builder == builder && s.Now < f.lostAt && !f.proven && f.rank.Beats(s.bar(f.key)) {
-			bids += 1 + f.bytes/unprovenBytes
+		if f.rank.Builder == builder && s.Now < f.launchedAt+longestFlight && !f.proven && f.rank.Beats(s.bar(f.key)) {
+			late := f.refused || s.Now >= f.overdueAt
+			bids, failed = bids+1+f.bytes/unprovenBytes*oneIf(late), failed || late
 		}
 	}
-	return bids
+	return bids, failed
 }
 
 func (s *scheduler) onSent(from host.Route, m *message.Sent) {
 	if s.correct(from.Peer, m); m.Heavy {
-		s.noteHeavy()
+		s.heavyUntil = s.Now + heavyMemory
 	}
 	if m.Starts() && !m.Replaceable {
 		s.climb(m.Key, &m.Rank)
@@ -133,27 +133,34 @@ func (s *scheduler) grant() {
 		return s.Now-w.at > wantLife || s.bar(w.Key).Beats(&w.Rank) || !w.Replaceable && s.underway(w.Key, &w.Rank)
 	})
 	s.forget()
-	word := message.Way{Holds: s.holds(s.list)}
-	next, _ := s.next(s.list)
-	s.lend(s.uploads(s.list) == 0 && len(s.wants) == 0 && !s.scarce() && s.reached(max(next, s.betEnds())))
-	best, found := s.ready(s.wants, s.list)
+	word := s.word()
+	s.lend(len(s.wants) == 0 && !s.isHeavy() && s.uploads(s.list) == 0 && s.Due(s.race.streamUntil) && s.isOpen(s.list, false))
+	best, found := s.best(s.wants, s.list)
+	open := found && s.isOpen(s.list, best.last)
 	// A stuck relay's bids hold back only those that are stuck.
-	if stuck := s.stuck(); !found && len(stuck) > 0 {
-		best, found = s.ready(
-			slices.DeleteFunc(slices.Clone(s.wants), func(w want) bool { return slices.Contains(stuck, w.from.Peer) }),
-			slices.DeleteFunc(slices.Clone(s.list), func(f *flight) bool { return slices.Contains(stuck, f.from) }))
+	if stuck := s.stuck(s.list); !open && len(stuck) > 0 {
+		others := slices.DeleteFunc(slices.Clone(s.list), func(f *flight) bool { return slices.Contains(stuck, f.from) })
+		if w, waits := s.best(slices.DeleteFunc(slices.Clone(s.wants), func(w want) bool { return slices.Contains(stuck, w.from.Peer) }), others); waits {
+			best, found, open = w, true, s.isOpen(others, w.last)
+		}
 	}
-	if found {
-		word.Ask, found = s.ask(&best)
+	if found && s.isHeavy() {
+		ask := message.Ask{Key: best.Key, Rank: best.Rank, Urgent: best.Urgent}
+		s.waitingSince, s.out = min(s.waitingSince, s.Now), s.out && open
+		if open = open && s.goesFirst(&ask); !s.out {
+			word.Waiting = ask
+		}
+	} else {
+		s.waitingSince, s.out, open = host.Forever, false, open && !s.yields(&best)
 	}
-	if !found {
+	if !open {
 		s.say(word)
 		return
 	}
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return w.Key == best.Key && w.from.Peer == best.from.Peer })
 	// Auctions are served in rotation.
 	slices.SortStableFunc(s.wants, func(a, b want) int { return oneIf(a.Key == best.Key) - oneIf(b.Key == best.Key) })
-	s.launch(best.from.Peer, best.Key, best.Rank).hadWay = s.scarce()
+	s.launch(best.from.Peer, best.Key, best.Rank).alone = s.isHeavy()
 	s.answer(best, message.Grant{Granted: true})
 	s.grant() // for the timer
 }
@@ -165,22 +172,35 @@ func (s *scheduler) lend(open bool) {
 	}
 }
 
-// reached is Due for a time that recedes while a flight is overdue, and would otherwise be closed in on by ever shorter waits.
-func (s *scheduler) reached(at time.Duration) bool {
-	return s.Now >= at || s.Due(max(at, s.Now+time.Millisecond))
+// isOpen reports whether some flights leave room for another. A bid that may be its slot's last waits for no gap.
+func (s *scheduler) isOpen(inFlight []*flight, last bool) bool {
+	return s.uploads(inFlight) < maxUploads && s.hasRoom(inFlight) && (last || s.Due(s.next(inFlight)))
 }
 
-// ready returns the best of some wants, if some flights leave room for it.
-func (s *scheduler) ready(wants []want, inFlight []*flight) (_ want, found bool) {
-	best, found := s.best(wants, inFlight)
-	if !found || s.uploads(inFlight) >= maxUploads || s.holds(inFlight) {
-		return best, false
+// word returns what the other regions should know of this one's launches.
+func (s *scheduler) word() message.Launches {
+	m := message.Launches{Unstored: s.unstored(s.list)}
+	m.Heavy = s.Now < s.heavyUntil
+	for _, f := range s.list {
+		m.Replaceable = m.Replaceable || f.replaceable && (s.awaited(f) || s.Now < f.believedUntil())
+		// A valid bid is named until its Valid has surely been heard.
+		believed := s.Now < f.believedUntil() && !f.replaceable && !s.doubts(f) || s.onTrial(f) || f.proven && !f.replaceable && s.Now < f.shippedAt+wantRefresh
+		if !believed || f.key == m.Launched.Key && !f.rank.Beats(&m.Launched.Rank) {
+			continue
+		}
+		if _, failed := s.unproven(f.rank.Builder); !failed {
+			m.Launched = message.Ask{Key: f.key, Rank: f.rank}
+		}
 	}
-	next, hastened := s.next(inFlight)
-	if next = max(next, s.yieldsUntil(&best)); best.last {
-		next = hastened
+	return m
+}
+
+// onLull hastens an auction's waiting bids, until a newer one tops them.
+func (s *scheduler) onLull(m *message.Lull) {
+	for i := range s.wants {
+		s.wants[i].last = s.wants[i].last || s.wants[i].Key == m.Key
 	}
-	return best, s.reached(next)
+	s.grant()
 }
 
 // best returns the best bid of the auction whose turn it is. A bid waits for a better one's upload and verdict, but never for a worse one's.
@@ -198,7 +218,7 @@ func (s *scheduler) best(wants []want, inFlight []*flight) (best want, found boo
 
 // awaitsVerdict keeps a grant from a bid that is about to be outbid. Its own wait has a limit too, or blocks that hang could hold it in turn.
 func (s *scheduler) awaitsVerdict(w *want, inFlight []*flight) bool {
-	return s.Now < w.since+uploadHold && s.onTrial(inFlight, w.Key, &w.Rank)
+	return s.Now < w.since+uploadHold && slices.ContainsFunc(inFlight, func(f *flight) bool { return f.key == w.Key && f.rank.Beats(&w.Rank) && s.onTrial(f) })
 }
 
 func oneIf(condition bool) int {

@@ -62,12 +62,11 @@ func (r *relay) untilGranted(rising bool) (waited time.Duration) {
 // next returns how long it is until the scheduler's flights let another follow.
 func (r *relay) next() time.Duration {
 	r.scheduler.forget()
-	at, _ := r.scheduler.next(r.scheduler.list)
-	return max(at-r.Now, 0)
+	return max(r.scheduler.next(r.scheduler.list)-r.Now, 0)
 }
 
 // untimed is the gap after a launch, until one has been timed.
-func untimed(bytes int) time.Duration { return lateness(usualDelay).gap(bytes) }
+func untimed(bytes int) time.Duration { return newRelay().scheduler.cost(bytes) }
 
 func TestTheFirstBidGoesAtOnceAndThenTheBest(t *testing.T) {
 	r := newRelay()
@@ -110,7 +109,7 @@ func TestBeatenAndSilentWantsAreDropped(t *testing.T) {
 	r.wait(wantLife + ms)
 	r.bar = rank(6, 6)
 	r.want(2, 5)
-	r.wait(longestGap)
+	r.wait(longestFlight)
 	r.want(2, 5) // so that it is not silent too
 	assert.Empty(t, r.granted())
 	r.want(2, 7)
@@ -182,9 +181,9 @@ func TestTheLargerALaunchTheLongerTheNextWaits(t *testing.T) {
 		r.ship(2, 1, bytes)
 		return r.untilGranted(true)
 	}
-	assert.InDelta(t, 15*ms, waits(1_000_000), float64(ms))
-	assert.InDelta(t, 5*ms, waits(50_000), float64(ms))
-	assert.InDelta(t, 90*ms, waits(8_000_000), float64(ms))
+	assert.InDelta(t, 18*ms, waits(1_000_000), float64(ms))
+	assert.InDelta(t, 6*ms, waits(50_000), float64(ms))
+	assert.InDelta(t, 108*ms, waits(8_000_000), float64(ms))
 }
 
 func TestALaunchIsAwaitedUntilItsOwnReceiptsComeOrABetterBidIsStored(t *testing.T) {
@@ -309,6 +308,6 @@ func TestARelayWhoseBidsDoNotLandLeavesItsNeighboursTheWindow(t *testing.T) {
 		}
 		return longest
 	}
-	assert.Less(t, longestWait(false), stuckAfter+100*ms)
+	assert.Less(t, longestWait(false), lostAfter+100*ms)
 	assert.Greater(t, longestWait(true), 3*time.Second, "a bid that is about to be outbid is not worth a grant")
 }

@@ -54,7 +54,7 @@ func (a *Admission) useGrant(w *waiting) (launched bool) {
 	switch {
 	case w.upload == nil:
 		a.upload(w)
-	case a.needsWay(w, w.upload.NewBytes):
+	case w.isTooHeavy(w.upload.NewBytes):
 		a.tellScheduler(&message.Sent{Key: w.Key, Rank: w.Rank, Done: true, Returned: true, Heavy: true})
 		a.add(w.queue, w)
 	default:
@@ -120,7 +120,7 @@ func (a *Admission) free(w *waiting, earned bool) {
 // Staged reports that a launched bid has passed its quick checks, and may be stored while the slow ones run.
 func (a *Admission) Staged(request host.RequestID, upload replication.Upload) {
 	w := a.uploading[request]
-	if w == nil || !w.launched || w.staged == nil && a.needsWay(w, upload.NewBytes) {
+	if w == nil || !w.launched || w.staged == nil && w.isTooHeavy(upload.NewBytes) {
 		return
 	}
 	upload.Bid = upload.Bid.Sequenced(w.Sequence)
@@ -163,7 +163,7 @@ func (a *Admission) Validated(request host.RequestID, upload replication.Upload,
 		}
 	}
 	q := a.queueFor(w.Key)
-	heavy := refusal == nil && w.staged == nil && a.needsWay(w, upload.NewBytes)
+	heavy := refusal == nil && w.staged == nil && w.isTooHeavy(upload.NewBytes)
 	if q != nil && refusal == nil && w.launched && !heavy && a.screen(&w.Offer) == nil && !a.isHeldBack(w) {
 		a.replicate(w)
 		return

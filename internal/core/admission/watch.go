@@ -41,7 +41,7 @@ func (w *watch) add(bid *auction.Bid, entry roster.RelayID) {
 }
 
 func (w *watch) forget(oldest auction.Slot) {
-	w.list = slices.DeleteFunc(w.list, func(l watched) bool { return l.slot < oldest || w.Now > l.leftAt+longestFlight })
+	w.list = slices.DeleteFunc(w.list, func(l watched) bool { return l.slot < oldest || w.Now > l.leftAt+timedFor })
 }
 
 // late returns how much later than the links explain a region's receipt would be if it came now.

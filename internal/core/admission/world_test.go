@@ -6,6 +6,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/placement"
 	"github.com/tollgate-relay/tollgate/internal/core/replication"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
@@ -47,6 +48,7 @@ func newRelay() *relay {
 }
 
 func newRelayOf(h *host.Host) *relay {
+	h.Level = level.Newest
 	r := &relay{bar: auction.LowestRank, refusals: map[host.RequestID]auction.Code{}}
 	never := func(auction.Slot) bool { return false }
 	r.Admission = New(h, Config{Window: window.New(h, func() {}), Gossip: r, Replicator: r, Foreign: never, Claimed: func(auction.Key) bool { return false }})

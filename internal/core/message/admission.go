@@ -6,7 +6,7 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-var _ = kinds.Add(&Want{}, &Grant{}, &Loan{}, &Sent{}, &Lull{}, &Way{})
+var _ = kinds.Add(&Want{}, &Grant{}, &Loan{}, &Sent{}, &Lull{}, &Way{}, &Launches{}, &Copied{}, &NoRoom{})
 
 // Want tells the region's scheduler of the best bid waiting at the sender.
 type Want struct {
@@ -45,7 +45,7 @@ type Pace struct {
 	Gap time.Duration
 	// Crowded says that bids have lately queued, so that each should go to no more regions than it needs.
 	Crowded bool
-	// A bid of over Light bytes needs the right of way. Light is zero if it has that, and only the stated rate's if the network is Untimed.
+	// A bid of over Light bytes needs the whole window. Light is zero if it has that, and only the stated rate's if the network is Untimed.
 	Light   int
 	Untimed bool
 	// Late says that copies queue, so that a header would wait long for a bid that had won before it was stored.
@@ -71,7 +71,7 @@ type Sent struct {
 	Kept int
 	// Done says that no more bytes will follow, and Returned that nothing will come of the grant.
 	Done, Returned bool
-	// Heavy says that it has turned out to need the right of way.
+	// Heavy says that it has turned out to need the whole window.
 	Heavy bool
 	// Replaceable is set in the first for a bid that is not firm.
 	Replaceable bool
@@ -80,7 +80,7 @@ type Sent struct {
 // Starts reports whether this is the first that is said of a bid.
 func (m *Sent) Starts() bool { return m.Bytes+m.Kept == 0 && !m.Done && !m.Returned }
 
-// Way is a scheduler's word to those of other regions, while the network has room for only one launch at a time.
+// Way is what v0.7.0's schedulers send in place of Launches. It is ignored.
 type Way struct {
 	Ask Ask
 	// Holds is set while one of its region's bids has the way, and Heavy if one has lately needed it.
@@ -89,9 +89,39 @@ type Way struct {
 	Light int
 }
 
-// Ask is the bid with which a region asks for the way. Urgent is as in a Want.
+// Ask names a bid to other regions. Urgent is as in a Want.
 type Ask struct {
 	Key    auction.Key
 	Rank   auction.Rank
 	Urgent bool
+}
+
+// Launches is a scheduler's word to those of other regions.
+type Launches struct {
+	_ struct{} `level:"9"`
+	// Launched is its best firm bid that has had a grant, and is not yet known everywhere to be valid.
+	Launched Ask
+	// Waiting is its best bid that waits for the whole window.
+	Waiting Ask
+	// Unstored is the cost of its launches that have yet to be stored.
+	Unstored time.Duration
+	// Floor says how well it is placed, and Delay how much later than the links explain it stores a megabyte.
+	Floor, Delay time.Duration
+	// Heavy is set if one has lately needed the whole window, and Replaceable if one is not firm.
+	Heavy, Replaceable bool
+}
+
+// IsIdle reports whether the word holds no region back.
+func (m *Launches) IsIdle() bool { return *m == Launches{Floor: m.Floor, Delay: m.Delay} }
+
+// Copied tells the scheduler of further copies of a payload with so many new bytes.
+type Copied struct {
+	_             struct{} `level:"9"`
+	Bytes, Copies int
+}
+
+// NoRoom answers it if the window is full.
+type NoRoom struct {
+	_   struct{} `level:"9"`
+	For time.Duration
 }

@@ -35,6 +35,10 @@ func (v forReplication) Outbid(request host.RequestID, bid *auction.Bid) {
 
 func (v forReplication) Asked() bool { return v.n.gossip.Asked() }
 
+func (v forReplication) Spend(newBytes, copies int) bool {
+	return v.n.admission.Spend(newBytes, copies)
+}
+
 func (v forReplication) Merge(bid *auction.Bid, visibleAt time.Duration) {
 	v.n.gossip.Merge(bid, visibleAt, nil)
 }

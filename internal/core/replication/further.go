@@ -43,8 +43,8 @@ type need struct {
 }
 
 // mayCopy reports whether so many further copies may leave now, if queues explain a delay until some time. Otherwise it arranges a tick.
-func (r *Replicator) mayCopy(queuedUntil time.Duration, _, copies int) bool {
-	return copies == 0 || r.Due(queuedUntil)
+func (r *Replicator) mayCopy(queuedUntil time.Duration, newBytes, copies int) bool {
+	return copies == 0 || r.Due(queuedUntil) && r.node.Spend(newBytes, copies)
 }
 
 // backlogUntil returns until when copies may only be waiting in the network's queues, which more would join. Lost copies look like a

@@ -62,6 +62,8 @@ func (r *relay) Outbid(request host.RequestID, _ *auction.Bid) { r.Refuse(reques
 
 func (*relay) Asked() bool { return true }
 
+func (*relay) Spend(int, int) bool { return true }
+
 func (*relay) Vote(auction.Key) bool { return true }
 
 func (r *relay) Merge(bid *auction.Bid, visibleAt time.Duration) {

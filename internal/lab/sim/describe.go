@@ -79,8 +79,8 @@ func (w *world) describe(m message.Message) string {
 		return fmt.Sprintf("Persisted bid %d: %t", numberOf(w.bidOfStep(m.Write.ID).ID), m.Synced)
 	case *message.Receipt:
 		return fmt.Sprintf("Receipt for bid %d at %v", numberOf(w.bidOfStep(m.Write.ID).ID), w.named(m.Receipt.Holders))
-	case *message.Way:
-		return fmt.Sprintf("Way asked with %v wei, holds: %t, heavy: %t, light to %d", m.Ask.Rank.Value.Big(), m.Holds, m.Heavy, m.Light)
+	case *message.Launches:
+		return fmt.Sprintf("Launches of up to %v wei, %v waiting, %v unstored, heavy: %t", m.Launched.Rank.Value, m.Waiting.Rank.Value, m.Unstored, m.Heavy)
 	case *message.Sent:
 		return fmt.Sprintf("Sent %d bytes and kept %d for %v wei, done: %t", m.Bytes, m.Kept, m.Rank.Value.Big(), m.Done)
 	case *message.Vote:

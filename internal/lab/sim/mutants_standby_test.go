@@ -8,7 +8,7 @@ var standbyMutants = []mutant{
 	{"a standby waits for no lost region", Progress, "admission/standby.go", " && a.config.Replicator.Silent() == 0", ""},
 	{"a bid that is underway is not launched again", Once, "replication/flights.go", "return rank.Beats(r.storedRank(key)) &&", "return false &&"},
 	{"a stored pledge is underway until its verdict", Once, "replication/flights.go", "return !r.Due(f.firstAt + parkLimit)", "return false"},
-	{"regions yield to a pledge", Once, "replication/entry.go", "Gap: r.pace.Gap, Floor: r.soonest()}", "Gap: r.pace.Gap}"},
-	{"regions share a queue", Once, "admission/yield.go", "s.queuesUntil[rival] = s.Now + 2*s.bet(m.Gap)", "s.queuesUntil[rival] = 0"},
-	{"a queue that passes makes no bid heavy", Progress, "admission/weight.go", "fs.Now+lightMemory", "fs.Now"},
+	{"regions yield to a pledge", Once, "admission/race.go", "wait := s.patience(gap)", "wait := min(s.patience(gap), 0)"},
+	{"regions share a queue", Once, "admission/window.go", "all, counted := s.theirs()", "all, counted := time.Duration(0), time.Duration(0)"},
+	{"a queue that passes makes no bid heavy", Progress, "admission/window.go", "s.tooHeavy(f.size()) ||", "s.tooHeavy(f.size()) || f.size() > launchBytes ||"},
 }

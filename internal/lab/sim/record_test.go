@@ -103,9 +103,12 @@ func (s story) serveUnheard(wei uint64) (signed *bid) {
 	first, mute := s.bidEarly(), s.follower(usEast)
 	s.runUntil(s.slotStart(first.Key.Slot) - 300*ms)
 	// How long it stays fresh depends on where gossip is in its round, and that must outlast the storing of the higher bid.
-	for p := mute.process; !p.snapshot.Serves(first.Key, p.clocks().Mono+220*ms); s.runFor(ms) {
+	// So must the pushes that it gets for a while after each pull, so it is cut off just as one has arrived.
+	for p, sent := mute.process, mute.process.sent; p.sent == sent || !p.snapshot.Serves(first.Key, p.clocks().Mono+222*ms); s.runFor(ms) {
+		sent = p.sent
 		require.Less(s.t, s.now, s.slotStart(first.Key.Slot)-200*ms)
 	}
+	s.runFor(2 * ms)
 	s.offersProposer(mute, first)
 	s.cut(only(mute), only(mute).others, time.Hour)
 	s.runFor(70 * ms)

@@ -57,7 +57,8 @@ func TestStateStaysFlatOverManySlots(t *testing.T) {
 		}
 		return elements
 	}
-	early, late := sizeAfter(20), sizeAfter(100)
+	// Some records fill only once, at a relay's first restart or change of seat, so the first slots say nothing of growth.
+	early, late := sizeAfter(100), sizeAfter(190)
 	require.Empty(t, w.violations)
 	require.LessOrEqual(t, late, early+early/10)
 }

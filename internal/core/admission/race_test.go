@@ -18,29 +18,29 @@ type contest struct {
 	// first makes this the better-placed region, and lag is how much older than the link explains the rival's values are.
 	first bool
 	lag   time.Duration
-	// slower is how much longer the rival says that its gap is.
+	// slower is how much longer the rival says that its launches take.
 	slower time.Duration
-	// upload is how slow this region's uploads are.
-	upload lateness
 	// These change what happens from the middle of the burst on.
 	rivalStops, rivalDies, valuesStop, valuesJump, offersStop bool
-	replaceable, falseClaim                                   bool
+	// unproven has none of the rival's launches turn out to be valid.
+	replaceable, falseClaim, unproven bool
 }
 
 const contestMiddle = 600 * ms
 
 // grants returns when this region launched in the second half, from the middle.
 func (c contest) grants() (times []time.Duration) {
-	own, rival := roster.RelayID(1), roster.RelayID(0)
+	r, floor := newRelay(), betterPlaced
 	if c.first {
-		own, rival = rival, own
+		floor = worsePlaced
 	}
-	r := newRelayOf(host.New(rostertest.Voters(1, 1, 1), own, 12*time.Second, 1, start))
-	r.scheduler.gauge.uploads = latest{c.upload, c.upload, c.upload}
-	valid := func(from roster.RelayID, wei time.Duration) {
-		r.hear(from, &message.Valid{Bid: auction.Bid{Key: onSale, Rank: rank(uint64(wei), 1)}, Gap: 20*ms + c.slower, Floor: 100*ms + time.Duration(from)*ms})
+	launch := func(wei time.Duration) {
+		r.hear(rivalScheduler, &message.Launches{Launched: message.Ask{Key: onSale, Rank: rank(uint64(wei), 1)}, Floor: floor, Delay: usualDelay + c.slower})
+		if !c.unproven { // its verdict takes 100 ms
+			r.bar = rank(uint64(wei-100), 1)
+		}
 	}
-	if valid(own, 1); c.rivalDies {
+	if r.scheduler.words[2].Floor = worsePlaced; c.rivalDies {
 		r.rivalDiesAt = r.Now + contestMiddle + 15*ms
 	}
 	if c.falseClaim {
@@ -49,7 +49,7 @@ func (c contest) grants() (times []time.Duration) {
 	for at := time.Duration(0); at < 2*contestMiddle; at += ms {
 		late, wei := at >= contestMiddle, 1000+at/ms
 		if at%(25*ms) == 0 && (!late || !c.rivalStops) {
-			valid(rival, wei-(r.Peers.RoundTrip(2)/2+c.lag)/ms)
+			launch(wei - (r.Peers.RoundTrip(1)/2+c.lag)/ms)
 		}
 		switch {
 		case late && (c.valuesStop || c.offersStop):
@@ -76,9 +76,8 @@ func TestARegionYieldsToABetterPlacedOneThatKeepsUp(t *testing.T) {
 	assert.Empty(t, contest{lag: 30 * ms}.grants())
 	assert.Greater(t, len(contest{lag: 30 * ms, first: true}.grants()), 30, "or each would wait for the other")
 	assert.Greater(t, len(contest{lag: 100 * ms}.grants()), 30, "the rival's builders are weaker")
-	assert.Greater(t, len(contest{lag: 30 * ms, slower: 60 * ms}.grants()), 30, "the rival's machines are starved")
-	assert.Empty(t, contest{lag: 30 * ms, slower: 30 * ms, upload: lateness(50 * ms)}.grants())
-	assert.NotEmpty(t, contest{lag: 30 * ms, slower: 40 * ms, upload: lateness(50 * ms)}.grants(), "its gaps are wide enough for two")
+	assert.NotEmpty(t, contest{lag: 30 * ms, slower: 120 * ms}.grants(), "the rival's machines are starved")
+	assert.Greater(t, len(contest{lag: 30 * ms, unproven: true}.grants()), 30, "the rival's bids are never sold")
 	assert.Empty(t, contest{lag: 30 * ms, falseClaim: true}.grants())
 	assert.NotEmpty(t, contest{lag: 30 * ms, replaceable: true}.grants(), "a higher bid does not stand in for one that may outlast it")
 }
@@ -131,8 +130,8 @@ func TestASchedulerThatIsNoLongerUsedStopsLending(t *testing.T) {
 	r := newRelay()
 	loansInSwings := func() (loans int) {
 		for range 5 {
-			r.wait(longestBet)
-			r.scheduler.race = race{ceiling: auction.Wei(1).Big(), heardAt: r.Now}
+			r.wait(time.Second)
+			r.scheduler.race.streamUntil = r.Now + stand
 			r.step(r.Tick)
 		}
 		for _, send := range r.sent {
@@ -153,35 +152,58 @@ func TestASchedulerThatIsNoLongerUsedStopsLending(t *testing.T) {
 func TestRegionsThatLaunchReplaceableBidsShareTheNetwork(t *testing.T) {
 	r := newRelay()
 	for _, rival := range []roster.RelayID{3, 4} {
-		r.hear(rival, &message.Valid{Bid: auction.Bid{Key: onSale, Sequence: 1}, Floor: 100 * ms})
+		r.hear(rival, &message.Launches{Unstored: ms, Replaceable: true, Floor: worsePlaced})
 	}
 	assert.InDelta(t, 2*untimed(unknownBytes), r.waitAfter(unknownBytes), float64(ms))
 }
 
 func TestARegionYieldsFromTheOpeningOfABurstToARivalThatHasLatelyKeptUp(t *testing.T) {
-	grants := func(rivalsWei uint64, since time.Duration, launches int) (n int) {
-		r := newRelayOf(host.New(rostertest.Voters(1, 1, 1), 1, 12*time.Second, 1, start))
+	grants := func(rivalsWei uint64, since time.Duration) (n int) {
+		r := newRelay()
+		r.scheduler.words[1].Floor, r.scheduler.words[2].Floor = betterPlaced, worsePlaced
 		want := func(wei uint64) {
 			r.hear(2, &message.Want{Key: onSale, Rank: rank(wei, byte(wei)), Valid: true, Streaming: wei > 100_000})
 			if r.wait(ms); r.granted() != nil {
 				n, r.scheduler.list = n+1, nil
 			}
 		}
-		r.hear(1, &message.Valid{Bid: auction.Bid{Key: onSale}, Floor: 120 * ms})
 		want(100_000)
 		r.wait(300 * ms)
-		r.hear(0, &message.Valid{Bid: auction.Bid{Key: onSale, Rank: rank(rivalsWei, 1)}, Floor: 100 * ms})
-		for range launches {
-			r.hear(1, &message.Valid{Bid: auction.Bid{Key: onSale}, Floor: 120 * ms})
-		}
+		r.bar = rank(100_000, 0)
+		r.hear(rivalScheduler, &message.Valid{Bid: auction.Bid{Key: onSale, Rank: rank(rivalsWei, 1)}})
 		r.wait(since)
 		for wei := range uint64(100) {
 			want(100_100 + wei)
 		}
 		return n
 	}
-	assert.Equal(t, 1, grants(100_001, 200*ms, 0), "only the bid before the burst")
-	assert.Greater(t, grants(99_000, 200*ms, 0), 50, "its builders are weaker")
-	assert.Greater(t, grants(100_001, 2*time.Second, 0), 50, "it may have none")
-	assert.Greater(t, grants(100_001, 200*ms, leadingRun), 50, "this region has led since")
+	assert.Equal(t, 1, grants(100_001, 200*ms), "only the bid before the burst")
+	assert.Greater(t, grants(99_000, 200*ms), 50, "its builders are weaker")
+	assert.Greater(t, grants(100_001, 2*time.Second), 50, "it may have none")
+}
+
+func TestABidWaitsForABetterLaunchElsewhereFromItsGrantButNotForLong(t *testing.T) {
+	launched := func(wei uint64) message.Launches {
+		return message.Launches{Launched: message.Ask{Key: onSale, Rank: rank(wei, 1)}, Floor: worsePlaced}
+	}
+	assert.Zero(t, newRelay().despite(launched(8), 9))
+	assert.Equal(t, 2*stand, newRelay().despite(launched(10), 9))
+}
+
+func TestALaunchIsToldAtItsGrantAndTakenBackIfItFails(t *testing.T) {
+	r := newRelay()
+	r.want(1, 5)
+	assert.Equal(t, rank(5, 5), r.word().Launched.Rank)
+	assert.Equal(t, untimed(unknownBytes), r.word().Unstored)
+	r.hear(1, &message.Sent{Key: onSale, Returned: true})
+	assert.Zero(t, r.word().Launched)
+}
+
+func TestABuilderWhoseLaunchHasFailedHoldsNoOtherRegionBack(t *testing.T) {
+	r := newRelay()
+	r.hear(1, &message.Sent{Key: onSale, Rank: rank(900, 7)})
+	r.hear(1, &message.Sent{Key: onSale, Rank: rank(900, 7), Done: true, Returned: true})
+	r.hear(2, &message.Sent{Key: onSale, Rank: rank(901, 7)})
+	r.hear(1, &message.Sent{Key: onSale, Rank: rank(5, 5)})
+	assert.Equal(t, rank(5, 5), r.word().Launched.Rank)
 }

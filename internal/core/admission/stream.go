@@ -44,11 +44,3 @@ func (a *Admission) tellOfLull(q *queue) {
 		a.tellScheduler(&message.Lull{Key: q.key})
 	}
 }
-
-// onLull hastens an auction's waiting bids, until a newer one tops them.
-func (s *scheduler) onLull(m *message.Lull) {
-	for i := range s.wants {
-		s.wants[i].last = s.wants[i].last || s.wants[i].Key == m.Key
-	}
-	s.grant()
-}
