@@ -48,7 +48,15 @@ With three regions a loss would leave a tie, so it needs two regions to spare.
 | **A pledge is echoed while it is stored** | 175 / 218; 177 / 226; 178 / 221 | 9 / 25; 9 / 18; 9 / 16 |
 
 Pledges were [once echoed so](beside-the-copy.md#a-bid-that-is-echoed-and-never-stored), and that was ended for two reasons. A bare quorum may have a region that will not hold one, and starved relays [refused more](bugs/r13-tied-words.md#with-pledges-on-starved-machines).
-The entry relay is now wary of a pledge unless it has a spare region, no backlog and no recent want of CPU. Dating pledges for when their words could come would have cost each about 60.
+The entry relay is now wary of a pledge unless a region is to spare and CPU has not lately been short. At first it also needed a spare copy and no backlog. A busy network has neither, so on 40 running relays that left the header's p99 at 98 to 121, against 119 to 228. Dating pledges for when their words could come would have cost each about 60.
+
+Five modelled relays took pledges at 50 a second, half of them replaceable, and lost a region. Each cell has the refusals of about 10,000, and the wait at p90 / p99.
+
+| The region is | Echoed once stored | Echoed early |
+|---|---|---|
+| Frozen | 0; 56 / 90 | 0; 29 / 59 |
+| Cut off | 0; 61 / 116 | 0; 36 / 87 |
+| Frozen, on links that are up to 50 late | 4; 88 / 134 | 0; 46 / 79 |
 
 ## Who decides
 

@@ -13,12 +13,12 @@ import (
 // So its entry relay guesses for all, and a wary date has its bid echoed only once it is stored. A voter adds only what
 // may have happened since: a region has fallen silent, or an earlier date from the entry's has lapsed.
 
-// isRisky makes that guess for a bid that has been sent to some regions.
-func (t *Table) isRisky(bid *auction.Bid, to roster.Regions) bool {
+// isRisky makes that guess.
+func (t *Table) isRisky(bid *auction.Bid) bool {
 	h, p := t.host, t.planned()
 	leaveSpare := func(regions roster.Regions) bool { return regions.Len() > h.Roster.Majority() }
-	// A region may refuse to hold a pledge, which is never sent again.
-	if bid.Pledged && (h.Level < level.Facts || !leaveSpare(to&^t.Silent()) || h.Peers.ShortOfCPU(h.Now) || h.Peers.Backlog() > 0) {
+	// A region may refuse to hold a pledge, and its holders must then finish it in another.
+	if bid.Pledged && (h.Level < level.Facts || !leaveSpare(p.live&^t.Silent()) || h.Peers.ShortOfCPU(h.Now)) {
 		return true
 	}
 	// After one region's loss it would need a slow disk, and be stored later than a request waits.
@@ -29,13 +29,13 @@ func (t *Table) isRisky(bid *auction.Bid, to roster.Regions) bool {
 // Doubtful is set if a second opinion may be late.
 func (t *Table) DateBid(bid *auction.Bid, to roster.Regions, wait time.Duration, doubtful bool) message.Date {
 	date := t.Date(to, wait)
-	date.Wary = t.host.Level >= level.Facts && (doubtful || t.isRisky(bid, to))
+	date.Wary = t.host.Level >= level.Facts && (doubtful || t.isRisky(bid))
 	return date
 }
 
 func (t *Table) isWary(e expected) bool {
 	if t.host.Level < level.Facts { // a date cannot say
-		return e.unseconded || t.isRisky(e.bid, e.date.To)
+		return e.unseconded || t.isRisky(e.bid)
 	}
 	return e.date.Wary
 }
