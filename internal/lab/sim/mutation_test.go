@@ -33,6 +33,7 @@ const (
 
 	// Most mutants fail one of the first few seeds, and more workers would only run seeds beyond it.
 	seedsInTurn, seedsInAll = 30, 50000
+	diceInAll               = 40
 )
 
 // TestMutantsAreCaught removes one rule at a time, and runs its story or seeds until the promise
@@ -56,7 +57,7 @@ func TestMutantsAreCaught(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
-			h := hunt{mutant: m, t: t, ctx: ctx, programs: shared, number: numbers[m]}
+			h := hunt{mutant: m, t: t, ctx: ctx, programs: shared, shared: shared, number: numbers[m]}
 			if h.number == 0 {
 				h.programs = newPrograms(ctx, t, map[string]string{m.path(t): m.source(t)})
 			}
@@ -108,6 +109,7 @@ type hunt struct {
 	t        *testing.T
 	ctx      context.Context
 	programs programs
+	shared   programs
 	number   int // in the shared build, or 0
 	cpu      time.Duration
 }
@@ -121,7 +123,7 @@ func (h *hunt) find() []byte {
 	case slices.Contains(pacingMutants, h.mutant):
 		return h.inTests(pacingTests)
 	case told:
-		return h.inStory(violation, "^"+story+"$")
+		return h.inRetellings(violation, "^"+story+"$")
 	case slices.Contains([]Property{Covered, OneLoss, Takings, Strays, BidLimit, Gossiped}, h.breaks):
 		return h.inStory(violation, "^TestTheStakeLosesOneBid", "-stake-seeds", "10000")
 	case slices.Contains([]Property{OnePolicy, FilesMatch, PolicyAdopted}, h.breaks):
@@ -135,6 +137,18 @@ func (h *hunt) find() []byte {
 	default:
 		return h.inSeeds(violation)
 	}
+}
+
+// inRetellings tries other dice, since a change in timing can take a story's luck away. They count only if it has no such violation with the rule.
+func (h *hunt) inRetellings(violation *regexp.Regexp, name string) []byte {
+	control := hunt{t: h.t, ctx: h.ctx, programs: h.shared}
+	for dice := range diceInAll {
+		flag := fmt.Sprint("-dice=", dice)
+		if found := h.inStory(violation, name, flag); found != nil && (dice == 0 || control.inStory(violation, name, flag) == nil) {
+			return fmt.Append(found, " with ", flag)
+		}
+	}
+	return nil
 }
 
 // inStory plays a test's cases in turn, and ends it once one has failed with the violation.
