@@ -14,6 +14,7 @@
 package agreement
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -106,12 +107,28 @@ func (w *Words) reaching(moment message.Milli) Voters {
 
 // Winner returns an auction's winner at a moment, or nil for none, if the words that are missing cannot change it.
 func (w *Words) Winner(key auction.Key, moment message.Milli) (winner *auction.Bid, proved bool) {
-	spoken := w.whose(func(s span) bool { return moment < s.until && s.oldest <= key.Slot })
 	if w.of(key) == nil && slices.ContainsFunc(w.auctions, func(a echoes) bool { return a.key.Bare() == key }) {
 		return nil, false // the asker knows of no auction on this parent, and some voter does
 	}
 	var room [8]echo
-	standing, echoed, known := room[:0], Voters(0), Voters(0)
+	standing, known := w.standing(room[:0], key, moment)
+	best := func(atLeast, doubted Voters) *auction.Bid { return w.best(standing, moment, atLeast, doubted) }
+	if winner = best(0, 0); !w.veto(known, moment, Everyone) || register.Compare(winner, best(^known, Everyone)) != 0 {
+		return nil, false
+	}
+	return winner, true
+}
+
+// AtLeast returns the lowest that an auction's winner at a moment can be, whatever the missing words say.
+func (w *Words) AtLeast(key auction.Key, moment message.Milli) *auction.Bid {
+	var room [8]echo
+	standing, _ := w.standing(room[:0], key, moment)
+	return w.best(standing, moment, 0, 0)
+}
+
+// standing appends the echoes of known bids that hold at a moment, best first. It also returns the voters whose echo, or lack of one, is known.
+func (w *Words) standing(standing []echo, key auction.Key, moment message.Milli) (_ []echo, known Voters) {
+	spoken, echoed := w.whose(func(s span) bool { return moment < s.until && s.oldest <= key.Slot }), Voters(0)
 	for _, e := range slices.Backward(w.of(key)) {
 		if e.voters &= spoken &^ echoed; e.from <= moment && e.voters != 0 {
 			if echoed |= e.voters; e.bid == nothing {
@@ -124,18 +141,17 @@ func (w *Words) Winner(key auction.Key, moment message.Milli) (winner *auction.B
 	known |= spoken &^ echoed & w.whose(func(s span) bool { return s.since <= moment })
 
 	slices.SortFunc(standing, func(a, b echo) int { return register.Compare(b.bid, a.bid) })
-	best := func(atLeast, doubted Voters) *auction.Bid {
-		for _, e := range standing {
-			if atLeast |= e.voters; !w.veto(^atLeast, moment, doubted) {
-				return e.bid
-			}
+	return standing, known
+}
+
+// best returns the winner if some further voters echo a bid that beats all others.
+func (w *Words) best(standing []echo, moment message.Milli, atLeast, doubted Voters) *auction.Bid {
+	for _, e := range standing {
+		if atLeast |= e.voters; !w.veto(^atLeast, moment, doubted) {
+			return e.bid
 		}
-		return nil
 	}
-	if winner = best(0, 0); !w.veto(known, moment, Everyone) || register.Compare(winner, best(^known, Everyone)) != 0 {
-		return nil, false
-	}
-	return winner, true
+	return nil
 }
 
 // InEveryQuorum reports whether every quorum has a voter that echoes a bid at a moment.
@@ -163,29 +179,26 @@ func (w *Words) KnownToEveryQuorum(key auction.Key, kind func(*auction.Bid) bool
 	return w.blocks(voters)
 }
 
-// PassedBySomeRegion reports whether most of some region's voters are known to echo less than a bid at a moment.
-func (w *Words) PassedBySomeRegion(bid *auction.Bid, moment message.Milli) bool {
-	lower := w.reaching(moment) &^ w.matching(bid, moment)
-	return slices.ContainsFunc(w.regions, func(region Voters) bool { return 2*bits.OnesCount64(lower&region) > bits.OnesCount64(region) })
-}
-
-// LastMatched reports whether a quorum's words reach one moment, and echo a bid or a better one as far as they go towards a later.
-func (w *Words) LastMatched(bid *auction.Bid, since, moment message.Milli) bool {
-	return w.isQuorum(w.reaching(since) & w.matching(bid, moment))
-}
-
-// matching returns the voters whose last echo up to a moment may be of a bid or a better one.
-func (w *Words) matching(bid *auction.Bid, moment message.Milli) (voters Voters) {
-	unread := Everyone
-	for _, e := range slices.Backward(w.of(bid.Key)) {
-		if e.from > moment {
-			continue
-		} else if e.bid == nil || e.bid != nothing && register.Compare(e.bid, bid) >= 0 {
-			voters |= e.voters & unread
-		}
-		unread &^= e.voters
+// Latest returns the last moment, up to a limit, that a quorum's words reach.
+func (w *Words) Latest(limit message.Milli) message.Milli {
+	if w.Reach(limit) {
+		return limit
 	}
-	return voters
+	latest := message.Milli(math.MinInt64)
+	for _, s := range w.spans {
+		if last := s.until - 1; s.given && latest < last && last < limit && w.Reach(last) {
+			latest = last
+		}
+	}
+	return latest
+}
+
+// ChangedSince reports whether a voter has begun any echo at a moment or later.
+func (w *Words) ChangedSince(voter roster.RelayID, moment message.Milli) bool {
+	seat := slices.Index(w.roster.AllVoters(), voter)
+	return slices.ContainsFunc(w.auctions, func(a echoes) bool {
+		return slices.ContainsFunc(a.list, func(e echo) bool { return e.from >= moment && e.voters&(1<<seat) != 0 })
+	})
 }
 
 func (w *Words) of(key auction.Key) []echo {

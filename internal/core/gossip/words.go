@@ -13,6 +13,7 @@ import (
 
 // Every reply has the voters' words, but they come too seldom for a proposer. So while one may ask they are pushed too. At each
 // beat a region's voters hand theirs to one of them in turn. It tells the regions that count on them, and at every other beat all.
+// At other times they do so once after each new echo, for the stream of top bids.
 
 const (
 	wordBeat = visibility.Beat
@@ -31,6 +32,9 @@ type speaking struct {
 	// gathered counts the words that it has been handed since it last told, when most reached toldUntil.
 	gathered  int
 	toldUntil message.Milli
+	// lookedUntil is how far its own word went at the last tick, and soughtAt when it last pulled for a top bid.
+	lookedUntil message.Milli
+	soughtAt    time.Duration
 	// askedUntil is the network time until which some request keeps words coming.
 	askedUntil message.Milli
 }
@@ -89,9 +93,13 @@ func (v *voter) pushesHelp() bool {
 func (v *voter) pushWords() {
 	h := v.host
 	was, freed := v.beating, v.Visibility.Freed()
+	echoed, until := v.Visibility.Echoes(v.lookedUntil)
+	v.lookedUntil = until
 	switch v.beating = v.asked() && v.pushesHelp(); {
 	case !v.beating:
-		v.Visibility.Beating(host.Forever)
+		if v.Visibility.Beating(host.Forever); echoed && !h.Peers.ShortOfCPU(h.Now) {
+			v.handOver()
+		}
 	case !was:
 		v.Visibility.Beating(h.Now)
 		v.heardBy = h.Now + h.Peers.MajorityRoundTrip(h.Now)
@@ -150,7 +158,7 @@ func (v *voter) tell() {
 	}
 	v.toldAt, v.toldUntil = h.Now, until
 	to := v.others
-	if listeners := v.Visibility.Listeners().With(h.Self.Region); v.turn()%2 == 1 {
+	if listeners := v.Visibility.Listeners().With(h.Self.Region); v.turn()%2 == 1 || !v.beating {
 		to = slices.DeleteFunc(slices.Clone(to), func(id roster.RelayID) bool { return !listeners.Has(h.Roster.RegionOf(id)) })
 	}
 	h.Broadcast(to, said)

@@ -13,7 +13,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/gossip"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
-	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/opinions"
 	"github.com/tollgate-relay/tollgate/internal/core/register"
 	"github.com/tollgate-relay/tollgate/internal/core/tips"
@@ -25,9 +24,7 @@ const (
 	patience = 180 * time.Millisecond
 	// proofPatience is how long it waits for proof. A late header is worth more than none, and by then P2 rules out a winner that has been beaten.
 	proofPatience = 400 * time.Millisecond
-	// recheck is how soon a leader that has yet to win is looked at again.
-	recheck    = 2 * time.Millisecond
-	maxWaiting = 10_000
+	maxWaiting    = 10_000
 )
 
 var (
@@ -195,7 +192,12 @@ func (s *Server) announceLeader(a *window.Auction) {
 		h.WakeAt(h.Now + wait)
 	}
 	winner, last := a.Lanes().Winner(a.Key, &a.Register, h.NetworkTime, h.Now), s.leaders[a.Key.Bare()]
-	if winner != nil && winner == last || winner == nil && !s.isNewlyVacant(a, last) || s.mayWinOnlyLater(a, winner, last) {
+	if register.Compare(winner, last) > 0 {
+		if winner = s.provedUpTo(a, winner, last); winner == last {
+			return
+		}
+	}
+	if winner != nil && winner == last || winner == nil && !s.isNewlyVacant(a, last) {
 		return
 	}
 	if _, served := s.servedUntil(a, auction.Hash{}); served {
@@ -206,22 +208,25 @@ func (s *Server) announceLeader(a *window.Auction) {
 		} else {
 			h.Emit(Leading{Bid: winner})
 			s.Opinions.Leads(winner)
+			s.gossip.Showed()
 		}
 	}
 }
 
-// mayWinOnlyLater reports whether voters may have heard of a leader too late to echo it yet, so that a proposer may still get the last.
-func (s *Server) mayWinOnlyLater(a *window.Auction, bid, last *auction.Bid) bool {
-	h, words := s.host, s.gossip.Visibility.Words()
-	now := message.MilliOf(h.NetworkTime)
-	if register.Compare(bid, last) <= 0 || !s.gossip.Visibility.MayBePassed(bid, dateOf(a, bid)) || a.Register.Outdated(last, h.Now) || a.Lanes().Outdate(a.Key, last, h.Now) {
-		return false
+// provedUpTo returns the best bid that has won a date, from the last leader up to the one that is due. Voters may have heard of that too late to echo it yet.
+func (s *Server) provedUpTo(a *window.Auction, due, last *auction.Bid) *auction.Bid {
+	// No lower bid can be served here any more, so words that have stopped do not stop the stream.
+	if since := s.host.Now - gossip.MaxStaleness; a.Register.Outdated(last, since) || a.Lanes().Outdate(a.Key, last, since) {
+		return due
 	}
-	if winner, proved := words.Winner(a.Key, now); proved && register.Compare(winner, bid) >= 0 {
-		return false
+	won := s.gossip.Visibility.Won(a.Key)
+	if register.Compare(won, due) >= 0 {
+		return due
 	}
-	h.WakeAt(h.Now + recheck)
-	return true
+	if s.gossip.SeekEchoes(dateOf(a, due)); register.Compare(won, last) > 0 && !a.Lanes().Replaced(won, s.host.Now) {
+		return won
+	}
+	return last
 }
 
 // dateOf returns when a leader became visible.

@@ -62,13 +62,18 @@ func TestWordsLeadByLessOverLongLinksWhileBidsMayBeCut(t *testing.T) {
 	assert.GreaterOrEqual(t, stamp, r.at(start+100+130).speaks().Time())
 }
 
-func TestALateBidMayHaveBeenPassedUntilAQuorumIsKnownToEchoIt(t *testing.T) {
+func TestABidHasWonOnlyOnceAQuorumIsKnownToEchoIt(t *testing.T) {
 	r, bid := newRelay(), bidOf(5)
-	assert.False(t, r.at(start+lateness).MayBePassed(bid, start.Time()))
-	assert.True(t, r.at(start+lateness+1).MayBePassed(bid, start.Time()))
-	for _, voter := range []roster.RelayID{0, 1, 3, 4} {
+	r.at(start + lateness + 1).Stored(register.Step{Bid: bid, VisibleAt: start.Time(), MergedAt: r.host.Now})
+	echo := func(voter roster.RelayID) {
 		r.words = r.words.Say(voter, start, start+10, 0, []agreement.Echo{{Key: bid.Key, Bid: bid, From: start}}, 0)
 	}
-	assert.False(t, r.MayBePassed(bid, start.Time()))
-	assert.True(t, r.at(start+lapse).MayBePassed(bid, start.Time()), "their echoes may have fallen since")
+	for _, voter := range []roster.RelayID{3, 4, 6} {
+		echo(voter)
+	}
+	assert.Nil(t, r.Won(bid.Key))
+	echo(7)
+	assert.Same(t, bid, r.Won(bid.Key))
+	assert.Same(t, bid, r.at(start+lapse-lateness-1).Won(bid.Key))
+	assert.Nil(t, r.at(start+lapse-lateness).Won(bid.Key), "their echoes may have fallen since")
 }

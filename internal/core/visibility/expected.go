@@ -51,6 +51,7 @@ func (t *Table) Expect(bid *auction.Bid, date message.Date) {
 	if date.At+lapse > t.now() && date.At <= t.now()+maxDate+lapse && !slices.ContainsFunc(t.expected, repeated) {
 		t.expected = append(t.expected, e)
 	}
+	t.awaitEcho(e.known, date.At)
 }
 
 // Held notes the regions whose receipts have come for a bid.

@@ -30,22 +30,6 @@ func (t *Table) Proves(moment time.Duration) bool {
 	return true
 }
 
-// MayBePassed reports whether voters may not echo a stored bid now, though its date has come. Some region is
-// known not to, or the bid is so late that they may have stopped waiting for it and no quorum has said otherwise.
-func (t *Table) MayBePassed(bid *auction.Bid, date time.Duration) bool {
-	now := t.now()
-	if t.words.PassedBySomeRegion(bid, now) {
-		return true
-	}
-	since := message.MilliOf(date)
-	if now <= since+lateness {
-		return false
-	} else if now >= since+lapse {
-		since += lapse
-	}
-	return !t.words.LastMatched(bid, since, now)
-}
-
 // Unsettled returns the time from which a step may yet be echoed here, or be asked for.
 func (t *Table) Unsettled() time.Duration { return min(t.spoken, t.now()).Time() }
 
@@ -82,6 +66,7 @@ func (t *Table) Stored(step register.Step) {
 		return
 	}
 	t.learn(k, func() { k.step = step })
+	t.awaitEcho(k, message.MilliOf(step.VisibleAt))
 	for _, e := range t.expected {
 		if e.known == k && t.now() <= e.date.At+overdue {
 			t.unreliable = t.unreliable.Without(t.host.Roster.RegionOf(e.date.Entry))

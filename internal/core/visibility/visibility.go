@@ -53,6 +53,8 @@ type Table struct {
 	words *agreement.Words
 	// spoken is the first moment that this voter has not given its word on.
 	spoken message.Milli
+	// unspoken are the dates of bids that it may echo once its word gets there.
+	unspoken []message.Milli
 	// freed is set when a receipt lets its word go on.
 	freed bool
 
@@ -69,6 +71,8 @@ type known struct {
 	unseconded bool
 	// unwelcome is set if it is a pledge that this voter would not hold. If most would not, it is never stored.
 	unwelcome bool
+	// dates are all that it has been given.
+	dates []message.Milli
 	// held are the regions whose receipts have come, and step is set once it has been merged.
 	held roster.Regions
 	step register.Step

@@ -24,17 +24,18 @@ func TestNoTopBidIsShownBeforeADatedRequestWouldGetIt(t *testing.T) {
 	}
 	runs := map[string]run{"on time": {over: 200}}
 	for seed := range uint64(8) { // in some, no news is late enough
-		runs[fmt.Sprint("late ", seed)] = run{weather{delay: 0.7, longestDelay: 150 * ms, kinds: late}, seed, 200}
-		runs[fmt.Sprint("later ", seed)] = run{weather{delay: 1, longestDelay: 170 * ms, kinds: late}, seed, 100}
+		runs[fmt.Sprint("late ", seed)] = run{weather{delay: 0.7, longestDelay: 150 * ms, kinds: late}, seed, 40}
+		runs[fmt.Sprint("later ", seed)] = run{weather{delay: 1, longestDelay: 170 * ms, kinds: late}, seed, 40}
 	}
 	for name, r := range runs {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s, key := nearSlot(t, r.seed, 100)
 			s.storm(r.sky, time.Hour)
-			shown, early := 0, 0
+			shown, early, last := 0, 0, map[*relay]*bid{}
 			s.ledger.onLeading = func(p *process, b *bid) {
 				shown++
+				last[p.relay] = b
 				s.after(0, func() {
 					s.askHeader(p.relay, key, new(s.now), func(a host.Answer) {
 						if a.Bid != nil && b.Rank.Beats(&a.Bid.Rank) {
@@ -46,7 +47,10 @@ func TestNoTopBidIsShownBeforeADatedRequestWouldGetIt(t *testing.T) {
 			s.bidInTurn(key, 10_000, 25*ms, 700*ms)
 			s.runFor(1900 * ms)
 			require.Greater(t, shown, r.over)
-			if early > 0 {
+			for _, r := range s.relays {
+				s.askHeader(r, key, new(s.now), func(a host.Answer) { require.Same(t, s.ledger.find(a.Bid), last[r], "%v ends on the winner", r) })
+			}
+			if s.runFor(400 * ms); early > 0 {
 				s.violate(Agreed, "%d of %d top bids were shown before a proposer would get them", early, shown)
 			}
 			s.demandNoViolation()

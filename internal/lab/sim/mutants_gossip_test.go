@@ -93,7 +93,8 @@ var gossipMutants = []mutant{
 	{"a pledge is echoed early only with a region to spare", Available, "visibility/wary.go", "!leaveSpare(p.live&^t.Silent())", "false"},
 	{"no bid is backed while slow disks leave no region to spare", Available, "visibility/wary.go", "p.slow != 0 &&", "false &&"},
 	{"the echo of a bid that is never stored falls", Available, "visibility/expected.go", "return t.now() < e.date.At+lapse", "return true"},
-	{"no top bid is shown before it wins", Agreed, "headers/headers.go", " || s.mayWinOnlyLater(a, winner, last)", ""},
+	{"no top bid is shown before it wins", Agreed, "headers/headers.go", "register.Compare(won, due) >= 0", "true"},
+	{"no top bid is shown whose echoes may have fallen", Agreed, "visibility/top.go", " && !t.mayHaveFallen(k, moment)", ""},
 	{"holders finish a bid that has been echoed", Available, "replication/replication.go", "r.finishStranded()", ""},
 	{
 		"proof needs a quorum's words", Agreed, "agreement/agreement.go",

@@ -32,7 +32,7 @@ func TestNoTopBidIsShownEarlyThoughNewsIsVeryLate(t *testing.T) {
 	t.Parallel()
 	late := []reflect.Type{reflect.TypeFor[*message.Valid](), reflect.TypeFor[*message.Copy](), reflect.TypeFor[*message.Receipt]()}
 	var breach error
-	for seed := uint64(0); seed < 40 && breach == nil; seed++ { // about one in four shows it
+	for seed := uint64(0); seed < 40 && breach == nil; seed++ {
 		s, key := nearSlot(t, seed, 100)
 		s.storm(weather{delay: 0.7, longestDelay: 250 * ms, kinds: late}, time.Hour)
 		s.ledger.onLeading = func(p *process, b *bid) {
@@ -47,5 +47,7 @@ func TestNoTopBidIsShownEarlyThoughNewsIsVeryLate(t *testing.T) {
 		s.bidInTurn(key, 10_000, 25*ms, 700*ms)
 		s.runFor(1900 * ms)
 	}
-	knownbug.Expect(t, "U14", breach)
+	if breach != nil {
+		t.Errorf("VIOLATION of %s: %v", Agreed, breach)
+	}
 }
