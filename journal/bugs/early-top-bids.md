@@ -26,9 +26,9 @@ A relay shows a better bid once a quorum's words show that it has won a date (`v
 
 Words were pushed only near a slot's start, and a proof by polls alone would be tens of milliseconds late. Three things make it quick.
 
-- A voter hands its word over once after each new echo, and the regions that count on it are told.
+- A voter hands its word over once after each new echo, and the regions that count on it are told. If its own is not, it tries the next two tellers.
 - A voter whose words are 7.5 ms overdue asks one neighbour, once.
-- A relay that shows a bid feeds its followers at once.
+- A relay that shows a bid pushes its words to its followers, who each have two sources. A feed in place of that left them 28 ms behind a stalled feeder.
 
 A bid can also win a date and lose later ones, since an echo falls at a voter that lacks the receipts. A word may be 60 ms behind the clock when a date lapses, so the fall may come from 90 ms after the date.
 A bid that was stored over 60 ms late is therefore held from then until words reach the present, or the lapse. That is a judgement from this relay's own receipts: voters that alone lack them for 150 ms can still undo a bid that has won.

@@ -3,12 +3,28 @@ package gossip
 import (
 	"time"
 
-	"github.com/tollgate-relay/tollgate/internal/core/freshness"
+	"github.com/tollgate-relay/tollgate/internal/core/agreement"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
 // wordsOverdue is later after a date than pushed words come to the farthest region.
 const wordsOverdue = wordBeat * 3 / 4
+
+const echoTries = 3
+
+// pushEcho hands a new echo over while words are not pushed. The one whose turn it is may have stalled, so it tries the next too.
+func (v *voter) pushEcho(isNew bool) {
+	h := v.host
+	if isNew && !h.Peers.ShortOfCPU(h.Now) {
+		v.tries = echoTries
+	} else if v.tries == 0 || !h.Due(v.nextBeat) {
+		return
+	}
+	v.tries--
+	v.nextBeat = h.After(wordBeat)
+	v.handOver()
+}
 
 // SeekEchoes asks a neighbour, once, for the words about a date if they are overdue. A push has probably been lost.
 func (g *Gossip) SeekEchoes(date time.Duration) {
@@ -24,10 +40,9 @@ func (g *Gossip) SeekEchoes(date time.Duration) {
 	}
 }
 
-// Showed feeds the followers at once, since they wait for the words that have proved a top bid here.
+// Showed pushes to the followers the words that have proved a top bid here.
 func (g *Gossip) Showed() {
-	if !g.host.Peers.ShortOfCPU(g.host.Now) {
-		g.fedAt = freshness.Never
-		g.feed()
+	if len(g.downstream) > 0 && !g.host.Peers.ShortOfCPU(g.host.Now) {
+		g.sendDownstream(&message.Said{Words: g.Visibility.Tell(agreement.Everyone)})
 	}
 }

@@ -35,6 +35,8 @@ type speaking struct {
 	// lookedUntil is how far its own word went at the last tick, and soughtAt when it last pulled for a top bid.
 	lookedUntil message.Milli
 	soughtAt    time.Duration
+	// tries is how often it may yet hand over an echo that its region has not been heard to pass on.
+	tries int
 	// askedUntil is the network time until which some request keeps words coming.
 	askedUntil message.Milli
 }
@@ -97,9 +99,8 @@ func (v *voter) pushWords() {
 	v.lookedUntil = until
 	switch v.beating = v.asked() && v.pushesHelp(); {
 	case !v.beating:
-		if v.Visibility.Beating(host.Forever); echoed && !h.Peers.ShortOfCPU(h.Now) {
-			v.handOver()
-		}
+		v.Visibility.Beating(host.Forever)
+		v.pushEcho(echoed)
 	case !was:
 		v.Visibility.Beating(h.Now)
 		v.heardBy = h.Now + h.Peers.MajorityRoundTrip(h.Now)
@@ -137,6 +138,8 @@ func (g *Gossip) OnSaid(m *message.Said) {
 	}
 	if g.voter.keepPushing(m.AskedUntil); m.PassOn {
 		g.voter.gather()
+	} else if m.Words.Voters&g.Visibility.Words().Region(g.host.Self.Region) != 0 {
+		g.voter.tries = 0
 	}
 }
 
@@ -156,7 +159,7 @@ func (v *voter) tell() {
 	if h.Now-v.toldAt < wordBeat*3/4 && (until-v.toldUntil).Time() < wordBeat/2 {
 		return
 	}
-	v.toldAt, v.toldUntil = h.Now, until
+	v.toldAt, v.toldUntil, v.tries = h.Now, until, 0
 	to := v.others
 	if listeners := v.Visibility.Listeners().With(h.Self.Region); v.turn()%2 == 1 || !v.beating {
 		to = slices.DeleteFunc(slices.Clone(to), func(id roster.RelayID) bool { return !listeners.Has(h.Roster.RegionOf(id)) })

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tollgate-relay/tollgate/internal/core/headers"
 )
 
 // passUnheard has a bid staged, and its relay's messages lost from just before its verdict.
@@ -21,7 +23,10 @@ func (s story) passUnheard(b *bid) {
 func (s story) sellUnheard(b *bid) {
 	key := b.Key
 	s.passUnheard(b)
-	s.runWhile(func() bool { return s.ledger.find(b.entry.process.leading[key]) != b && s.now < s.slotStart(key.Slot) })
+	s.runWhile(func() bool {
+		undated, _ := b.entry.process.snapshot.Winner(headers.Query{Key: key}, b.entry.clocks().Mono)
+		return s.ledger.find(undated) != b && s.now < s.slotStart(key.Slot)
+	})
 	s.offersProposer(b.entry, b)
 	s.killAll(only(b.entry))
 	s.runUntil(s.slotStart(key.Slot))
