@@ -60,4 +60,4 @@ An earlier form took 163 / 219 in the first row: its pull did not wait for proof
 ## The tests
 
 Both stories pass, and the second is no longer expected to fail. The first demanded that a run with late news show over 200 or 100 bids, to prove that it had tested something. Fewer bids win than were shown, so that is now 40.
-It also demands that every relay end on the bid that a proposer gets. Two mutants take out the proof and the hold.
+It also demands that every relay end on the bid that a proposer gets. A mutant takes out the proof. The hold has a unit test, since the stories catch its loss with only about half of all dice.

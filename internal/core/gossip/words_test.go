@@ -57,7 +57,7 @@ func TestATimerThatIsJustEarlyForABeatHandsOverOnce(t *testing.T) {
 	n.do(0, func(r *relay) { r.Hurry(n.now) })
 	n.run(50 * ms)
 	v := n.relays[0].voter
-	h, beat := v.host, (n.now/wordBeat+1)*wordBeat
+	h, beat := v.host, n.now.Truncate(wordBeat)+wordBeat
 	h.Begin(beat, beat, beat-100*time.Microsecond)
 	v.pushWords()
 	assert.Greater(t, v.nextBeat, beat+wordBeat/2)

@@ -94,7 +94,6 @@ var gossipMutants = []mutant{
 	{"no bid is backed while slow disks leave no region to spare", Available, "visibility/wary.go", "p.slow != 0 &&", "false &&"},
 	{"the echo of a bid that is never stored falls", Available, "visibility/expected.go", "return t.now() < e.date.At+lapse", "return true"},
 	{"no top bid is shown before it wins", Agreed, "headers/headers.go", "register.Compare(won, due) >= 0", "true"},
-	{"no top bid is shown whose echoes may have fallen", Agreed, "visibility/top.go", " && !t.mayHaveFallen(k, moment)", ""},
 	{"holders finish a bid that has been echoed", Available, "replication/replication.go", "r.finishStranded()", ""},
 	{
 		"proof needs a quorum's words", Agreed, "agreement/agreement.go",

@@ -55,7 +55,6 @@ var stories = map[string]string{
 	"a backlog that yields no receipt is not believed":              "TestABidWhoseCopiesAreLostIsSentAgainWhateverTheBacklog",
 	"no bid is backed while slow disks leave no region to spare":    "TestARegionsLossCostsFewDatesThoughTwoOthersHaveSlowDisks",
 	"a pledge is echoed early only with a region to spare":          "TestABareQuorumRefusesNoDateForAPledgeThatOneRegionWillNotHold",
-	"no top bid is shown whose echoes may have fallen":              "TestNoTopBidIsShownEarlyThoughNewsIsVeryLate",
 	"no top bid is shown before it wins":                            "TestNoTopBidIsShownBeforeADatedRequestWouldGetIt",
 	"holders finish a bid that has been echoed":                     "TestHoldersFinishABidWhoseEntryRelayHasDied",
 	"the echo of a bid that is never stored falls":                  "TestTheEchoOfABidThatCannotBeStoredFalls",
