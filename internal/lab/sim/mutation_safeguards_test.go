@@ -15,6 +15,8 @@ var safeguardStories = map[string]string{
 	"a denial needs word from every voter":                     "TestABidWhoseLastHolderIsCutOffIsNotCalledUnknown",
 	"a place on an earlier run's board means nothing":          "TestABanReachesAFollowerThoughItsVotersHaveRestarted",
 	"a seat goes only to a relay that has been steady":         "TestAFollowerThatKeepsCrashingGetsNoSeat",
+	"a vote for a replaceable bid is for its lane":             "TestAReplacementThatOnlyAMinorityKnowsToBeStoredIsNotAcknowledged",
+	"a voter keeps its seat for replace_after":                 "TestAVoterThatIsAwayForLessThanReplaceAfterKeepsItsSeat",
 	"a staged copy is no bid":                                  "TestARaiseThatFailedIsNotRecordedForWantOfAnotherCopy",
 	"every start is a recovery":                                "TestABareQuorumWithIntactDisksRestartsByItself",
 	"a replacement's answer waits for a quorum":                "TestAReplacementThatNoQuorumHearsIsRefused",

@@ -27,6 +27,9 @@ var needsTurmoil = map[string]bool{"a reorg takes the wrong attributes with the 
 // needsRace has the rules that matter only when dates are asked for while bids rise fast.
 var needsRace = map[string]bool{"a date outranks a deadline only if freshness allows": true}
 
+// needsChange has the rules that matter only while the roster changes.
+var needsChange = map[string]bool{"a roster refuses the slots that it may have handed over": true}
+
 const (
 	simulateCommand, simulatorTests = "./cmd/simulate", "."
 	agingTests, admissionTests      = "../aging", "../../core/admission"
@@ -186,6 +189,9 @@ func (h *hunt) inSeeds(violation *regexp.Regexp) []byte {
 	first, every := seedsFor(h.breaks)
 	if needsRace[h.rule] {
 		first, every = seedsFor(Agreed)
+	}
+	if needsChange[h.rule] {
+		first, every = seedsFor(OneRoster)
 	}
 	if slices.Contains(lanesMutants, h.mutant) {
 		first = replacingFrom

@@ -88,6 +88,13 @@ func TestABanReachesAFollowerThoughItsVotersHaveRestarted(t *testing.T) {
 	})
 }
 
+func TestAVoterThatIsAwayForLessThanReplaceAfterKeepsItsSeat(t *testing.T) {
+	w := movingCoop(t, 1, 3, 3, 1)
+	w.die(w.replaceAfter*3/4, 0)
+	w.passSlots(4)
+	require.Zero(t, w.moves())
+}
+
 func TestAFollowerThatKeepsCrashingGetsNoSeat(t *testing.T) {
 	w := movingCoop(t, 1, 3, 1, 1)
 	flapping := w.relays[1]
@@ -100,22 +107,34 @@ func TestAFollowerThatKeepsCrashingGetsNoSeat(t *testing.T) {
 	require.Zero(t, w.moves())
 }
 
-// The far side has one region's receipt, and its disks are too slow to finish the bid.
+// storeUnbeknown leaves the far side with one region's receipt, and with disks that are too slow to finish the bid.
+func (s story) storeUnbeknown(b *bid) {
+	near := in(usEast, usWest)
+	for _, r := range s.list(in(euWest).others) {
+		if r.disk.syncTime = 2 * time.Second; near(r) {
+			r.disk.syncTime = 300 * ms
+		}
+	}
+	s.offer(b, s.follower(usEast))
+	s.runFor(250 * ms)
+	s.partition(near, time.Hour)
+	s.pester(only(s.follower(tokyo)), b.Key, time.Second)
+	require.False(s.t, b.acked())
+}
+
 func TestABidThatOnlyAMinorityKnowsToBeStoredIsNotAcknowledged(t *testing.T) {
 	tellInSlotsOf(t, 6*time.Second, func(s story) {
-		key, near := s.open(1), in(usEast, usWest)
+		key := s.open(1)
 		s.save(key, 1, usEast)
-		for _, r := range s.list(in(euWest).others) {
-			if r.disk.syncTime = 2 * time.Second; near(r) {
-				r.disk.syncTime = 300 * ms
-			}
-		}
-		b := s.newBid(key, 2, 1)
-		s.offer(b, s.follower(usEast))
-		s.runFor(250 * ms)
-		s.partition(near, time.Hour)
-		s.pester(only(s.follower(tokyo)), key, time.Second)
-		require.False(t, b.acked())
+		s.storeUnbeknown(s.newBid(key, 2, 1))
+	})
+}
+
+func TestAReplacementThatOnlyAMinorityKnowsToBeStoredIsNotAcknowledged(t *testing.T) {
+	tellInSlotsOf(t, 6*time.Second, func(s story) {
+		key := s.open(1)
+		s.store(key, 1, 2, s.follower(usEast))
+		s.storeUnbeknown(s.sequence(s.newBid(key, 2, 2)))
 	})
 }
 
