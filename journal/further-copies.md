@@ -37,3 +37,7 @@ to reach a follower, and a 3 MB bid was saved in 544 ms where its story allows 4
 The guess that a large bid is queued at its own relay (700 ns a byte, with full cores or no receipt from home) was kept. It came from [a collapse of running relays](bugs/s10-collapse.md), and a launch's own queue shows in no backlog until it has been stored.
 
 No gain in speed was expected of this change.
+
+**Two failures in turn made two early tries,** and the second went to the regions that were known to have failed, as any second try did. A story whose disks fail for 300 ms showed it with three dice of eight. Such a region is now asked only once a try is overdue.
+
+On running relays, `osprey-outages` took 281, 555 and 306 ms at p99 with this and [the passing of stalled forwarders](stalled-holders.md), against 338, 797 and 301 without, on new seeds and a busy host. That shows no difference.

@@ -40,7 +40,9 @@ Bytes between regions with a pool were then 312 MB a slot, against 313.
 | Small | 19, 26, 18 | 16, 26, 10 | 244, 233, 261 | 228, 222, 244 | 279 / 581, 334 / 601, 279 / 459 | 266 / 537, 267 / 719, 258 / 589 |
 
 The busiest relay sends about a quarter less, and small machines gain at the median. p99 shows no gain, and was worse on two seeds of three on small machines, where like runs differ by as much.
-It costs one more hop inside the region for a third of the stripes, which is about 2% more bulk packets.
+It costs one more hop inside the region for a third of the stripes, which by my count is about 2% more bulk packets. On 20 small machines `kestrel`'s p99 fell from 251, 280, 228 and 238 to 231, 249, 213 and 220.
+
+Forty running relays on one machine share their cores, so there is nothing to spread. There `osprey` took 162 / 253, 160 / 206 and 158 / 202, against 169 / 236, 162 / 207 and 158 / 195, on new seeds. It has not been run on separate machines.
 
 ## What was not kept
 

@@ -88,11 +88,11 @@ func (r *Replicator) copyFurther(n need) (asked placement.Placement, sent bool) 
 }
 
 // coordinatorFor picks the voter to ask for a region's receipt, each in turn. A region that seems short of holders
-// is passed over, but only at first: that may be the word of a voter that is cut off from its neighbours.
+// is passed over, but only until a further try is overdue: that may be the word of a voter that is cut off from its neighbours.
 func (r *Replicator) coordinatorFor(region roster.Region, n need) (_ roster.RelayID, found bool) {
 	voters := r.candidates(region, n.bid.Key.Slot, r.Self.Region)
 	if len(voters) < r.Roster.Copies(region) {
-		if n.count == 0 {
+		if n.count == 0 || r.Now < n.dueAt {
 			return 0, false
 		}
 		voters = r.Roster.Voters(region)

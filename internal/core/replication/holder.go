@@ -115,12 +115,17 @@ func (r *Replicator) lacking(w *write) int {
 // recruit asks more of the region's voters to hold a payload.
 func (r *Replicator) recruit(w *write, more int) {
 	w.hedgeAt = r.After(holderSlack + r.TransferTime(w.newBytes))
-	for _, voter := range r.candidates(r.Self.Region, w.Slot, r.Roster.RegionOf(w.Entry)) {
-		if more > 0 && !slices.Contains(w.asked, voter) {
-			more, w.asked = more-1, append(w.asked, voter)
-			r.SendPayload(host.Direct(voter), w.bid.Ref(), r.orderOf(w, placement.Placement{{r.Self.ID, voter}}), host.Normal)
-		}
+	for _, voter := range r.recruits(w, more) {
+		w.asked = append(w.asked, voter)
+		r.SendPayload(host.Direct(voter), w.bid.Ref(), r.orderOf(w, placement.Placement{{r.Self.ID, voter}}), host.Normal)
 	}
+}
+
+// recruits returns up to so many voters that have yet to be asked.
+func (r *Replicator) recruits(w *write, most int) []roster.RelayID {
+	voters := r.candidates(r.Self.Region, w.Slot, r.Roster.RegionOf(w.Entry))
+	voters = slices.DeleteFunc(voters, func(id roster.RelayID) bool { return slices.Contains(w.asked, id) })
+	return voters[:min(max(most, 0), len(voters))]
 }
 
 func (r *Replicator) orderOf(w *write, holders placement.Placement) *message.Copy {
@@ -190,7 +195,7 @@ func (r *Replicator) hedge(w *write) {
 	if a != nil && a.Passes(w.bid) || f != nil && r.Roster.MostRegions(f.durable.Has) {
 		return
 	}
-	more := min(r.Roster.Copies(r.Self.Region)-len(w.holding), len(r.Roster.Voters(r.Self.Region))-len(w.asked))
+	more := len(r.recruits(w, r.Roster.Copies(r.Self.Region)-len(w.holding)))
 	if r.overtaken(w.bid) {
 		more = min(more, 1) // enough to get round one slow disk
 	}

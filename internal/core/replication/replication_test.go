@@ -317,3 +317,18 @@ func TestALargeBidIsNotSentAgainWhileQueuesExplainItsDelay(t *testing.T) {
 	storedAtHome = false
 	assert.InDelta(t, slowBid, retriedAfter(0, 3_000_000), float64(2*retrySlack))
 }
+
+func TestASecondFailureSendsNothingToDisksThatAreKnownToFail(t *testing.T) {
+	r := newRelay(0)
+	r.step(time.Second, func() { r.Start(9, upload, r.Choose(3)) })
+	fail := func(at time.Duration, voters ...roster.RelayID) (regions []roster.Region) {
+		r.behind, r.lack = append(r.behind, voters...), message.Holds
+		for _, send := range effectsOf[host.SendPayload](r.step(at, r.Tick)) {
+			regions = append(regions, regionsOf(send.To)...)
+		}
+		return regions
+	}
+	assert.Equal(t, []roster.Region{3, 4}, fail(time.Second+10*ms, 3, 4, 5))
+	assert.Empty(t, fail(time.Second+20*ms, 6, 7, 8))
+	assert.Len(t, fail(2*time.Second), 5, "their neighbours may only be cut off")
+}
