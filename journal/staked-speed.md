@@ -67,8 +67,11 @@ From level 9 `Date.Wary` carries the entry relay's guess on slow disks, pledges 
 | `Date.To` alone carries it, as it does for heavy bids | Voters then cannot tell that a bid in flight needs a region that has just died, and words wait for each. A region's death beside two with slow disks had 377 requests refused or late, against 9 |
 | The entry relay also decides after a lapse | Its dates are out before the lapse shows. In `TestTheEchoOfABidThatCannotBeStoredFalls`, 300 of 600 requests were refused, against none |
 | Voters trust the entry relay on a pledge | It cannot know that they have restarted or have a lien, and dates are refused |
+| A voter echoes any pledge that it would hold when its `Valid` comes | A lien can come between that and the copy, and 150 ms of dates were then refused (seed 750000000263) |
 
-So a voter still adds what has happened since the date was given, and whether it would hold a pledge itself. In one of the three stories of slow disks, refusals fell from 16 to none. The others did not change.
+So a voter still adds what has happened since the date was given. It echoes a pledge only once its own region holds it, so a pledge that wins is stored.
+That came after the tables above. It took the modelled header's p99 from 11 and 18 to 50 and 22, and bids from 219 and 216 to 228.
+In one of the three stories of slow disks, refusals fell from 16 to none. The others did not change.
 
 ## Plain bids
 

@@ -75,10 +75,9 @@ func New(h *host.Host, w *window.Window, node Node) *Keeper {
 }
 
 // Takes reports whether this relay may pledge a bid, or hold one that is pledged, and if so notes that it has.
-func (k *Keeper) Takes(bid *auction.Bid) bool { return k.WouldTake(bid) && k.take(bid) }
+func (k *Keeper) Takes(bid *auction.Bid) bool { return k.wouldTake(bid) && k.take(bid) }
 
-// WouldTake is Takes, but notes nothing.
-func (k *Keeper) WouldTake(bid *auction.Bid) bool {
+func (k *Keeper) wouldTake(bid *auction.Bid) bool {
 	unsynced := func(l *lien) bool { return l.Rank.Builder == bid.Rank.Builder && l.stage <= syncing }
 	return k.node.Covers(&bid.Rank) && !slices.ContainsFunc(k.liens, unsynced) && k.mayBack(bid.Key.Slot) && !k.backsLater(bid.Pledge()) && !k.pledgedToAnother(bid) && !k.node.Changing()
 }

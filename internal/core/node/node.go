@@ -143,7 +143,7 @@ func New(config Config, now Time) *Node {
 	n.headers.Notes, n.headers.Opinions = n.delivery, n.opinions
 	n.replication = replication.New(h, n.window, n.gossip.Visibility, forReplication{n}, config.BytesPerSecond)
 	n.lanes = lanes.New(h, n.window, forLanes{n})
-	n.gossip.Visibility.Mark, n.gossip.Visibility.WouldHold = n.lanes.Mark, n.collateral.WouldTake
+	n.gossip.Visibility.Mark = n.lanes.Mark
 	if n.delivery.Lodged = config.Lodged; config.ChainSlot > 0 {
 		n.delivery.HeardChain(config.ChainSlot)
 	}

@@ -45,7 +45,7 @@ func (t *Table) Expect(bid *auction.Bid, date message.Date) {
 	}
 	e := expected{known: t.know(bid), date: date}
 	if t.window.Record(bid.StepID()) != nil && !e.told {
-		t.learn(e.known, func() { e.told, e.unwelcome = true, bid.Pledged && !t.WouldHold(bid) })
+		t.learn(e.known, func() { e.told = true })
 	}
 	repeated := func(other expected) bool { return other.known == e.known && other.date == date }
 	if date.At+lapse > t.now() && date.At <= t.now()+maxDate+lapse && !slices.ContainsFunc(t.expected, repeated) {
@@ -91,8 +91,12 @@ func (t *Table) isOpen(e expected) bool { return !e.isStored() && t.holds(e) }
 func (t *Table) isBacked(e expected) bool {
 	h := t.host
 	entry := h.Roster.RegionOf(e.date.Entry)
+	// Any region may refuse to hold a pledge. If each echoes only one that it holds, none wins a date unless it is stored.
+	if e.bid.Pledged && !e.held.Has(h.Self.Region) {
+		return false
+	}
 	// The entry's region hears of a second opinion a round trip late. It alone cannot make a bid win, so it need not wait.
-	if e.unwelcome || e.unseconded && entry != h.Self.Region {
+	if e.unseconded && entry != h.Self.Region {
 		return false
 	}
 	return e.told && (e.held.Has(h.Self.Region) || e.held.Without(entry) != 0) && !t.isWary(e) && !t.unreliable.Has(entry) && t.makeMost(e.held|e.date.To&^t.Silent())

@@ -39,8 +39,6 @@ type Table struct {
 	VouchesFrom func() auction.Slot
 	// Mark must be too. It gives a step that is not stored what is known against its bid.
 	Mark func(register.Step) register.Step
-	// WouldHold must be set if any bid is pledged. It reports whether this voter would take a copy of one.
-	WouldHold func(*auction.Bid) bool
 
 	// bids has every bid that is dated or stored, for as long as its slot is in the window.
 	bids     map[message.BidName]*known
@@ -69,8 +67,6 @@ type known struct {
 	told bool
 	// unseconded is set while it takes stake, and lacks a second opinion.
 	unseconded bool
-	// unwelcome is set if it is a pledge that this voter would not hold. If most would not, it is never stored.
-	unwelcome bool
 	// dates are all that it has been given.
 	dates []message.Milli
 	// held are the regions whose receipts have come, and step is set once it has been merged.

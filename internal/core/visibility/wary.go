@@ -17,7 +17,7 @@ import (
 func (t *Table) isRisky(bid *auction.Bid) bool {
 	h, p := t.host, t.planned()
 	leaveSpare := func(regions roster.Regions) bool { return regions.Len() > h.Roster.Majority() }
-	// A region may refuse to hold a pledge, and its holders must then finish it in another.
+	// A region that refuses to hold a pledge does not echo it, which would tie a bare quorum.
 	if bid.Pledged && (h.Level < level.Facts || !leaveSpare(p.live&^t.Silent()) || h.Peers.ShortOfCPU(h.Now)) {
 		return true
 	}

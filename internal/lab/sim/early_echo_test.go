@@ -78,6 +78,22 @@ func TestNoDateIsRefusedForAPledgeThatMostRegionsWillNotHold(t *testing.T) {
 	s.demandAnswers(s.raiseInUSEast(key, time.Second, new(only()), asPledge))
 }
 
+// A large pledge's news outruns its copies, and its collateral is spent in between.
+func TestNoDateIsRefusedForAPledgeThatIsNoLongerCoveredWhenItsCopiesCome(t *testing.T) {
+	t.Parallel()
+	for spentAfter := 60 * ms; spentAfter < 160*ms; spentAfter += 20 * ms {
+		s, key := nearSimulatedSlot(t, storyShape(), lodged)
+		b, got := s.newBid(key, 2, secured), &tally{}
+		b.fill(2 << 20)
+		s.simulation = 500 * ms
+		s.offer(b, s.follower(usWest))
+		s.after(spentAfter, func() { s.lodge(secured, 0) })
+		s.askFor(400*ms, key, new(only()), got)
+		s.runFor(1500 * ms)
+		s.demandAnswers(got)
+	}
+}
+
 // If the entry's region had echoed the bid, the two that are left would be tied.
 func TestNoDateIsRefusedWhenOneOfThreeRegionsDiesBeforeItsSecondOpinion(t *testing.T) {
 	t.Parallel()

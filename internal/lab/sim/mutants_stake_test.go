@@ -14,7 +14,7 @@ var stakeMutants = []mutant{
 	{"a builder whose block was refused is rationed", BestSold, "opinions/ration.go", "; !rationed {", "; !rationed || true {"},
 	{"a word waits less long for an opinion", Available, "visibility/expected.go", "return overdue", "return lateness"},
 	{"a pledge is echoed while it is stored", Available, "visibility/wary.go", "h.Level < level.Facts ||", "true ||"},
-	{"a voter echoes no pledge that it would not hold", Available, "visibility/expected.go", "if e.unwelcome ||", "if false ||"},
+	{"a region echoes only a pledge that it holds", Available, "visibility/expected.go", "if e.bid.Pledged && !e.held.Has(h.Self.Region) {", "if false {"},
 	{"voters seek their leader's opinions", Available, "opinions/opinions.go", "p.Self.Voter && !p.MayServe(bid) {", "false {"},
 	{"a bid from the stake has a limit", Covered, "stake/stake.go", "min(maxBid, a.Free())", "a.Free()"},
 	{"the newest block's bid is owed", Covered, "stake/stake.go", "a.Awaited, a.Owed = &b, b.Value", "a.Awaited = &b"},

@@ -15,5 +15,5 @@ var echoStories = map[string]string{
 	"a builder whose block was refused is rationed":       "TestBlocksThatOneSimulatorPassesFillNoOther",
 	"a word waits less long for an opinion":               "TestNoDateWaitsForALateSecondOpinion",
 	"a pledge is echoed while it is stored":               "TestNoDateWaitsForAPledge",
-	"a voter echoes no pledge that it would not hold":     "TestNoDateIsRefusedForAPledgeThatMostRegionsWillNotHold",
+	"a region echoes only a pledge that it holds":         "TestNoDateIsRefusedForAPledgeThatMostRegionsWillNotHold",
 }

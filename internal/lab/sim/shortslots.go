@@ -13,13 +13,16 @@ import (
 // claimSlack covers a claim's syncs and jitter.
 const claimSlack = 20 * ms
 
+// keptExpiry is for how long after a refill a lien goes to a quorum.
+const keptExpiry = host.KeptVoteLifetime + host.KeptVoteLifetime/20
+
 // leaveTimeToClaim comes before a block is sent to a relay. In Gloas a block that misses the deadline goes on its votes.
 func (w *world) leaveTimeToClaim(signed *block, to *relay) {
 	if w.inGloas(signed.Slot) || !w.isFaithful(signed) || w.now >= w.lateAt(signed.Slot)-w.clockError() {
 		return
 	}
 	needed := w.longestRoundTrip(only(to))
-	if signed.bid.pledge != nil && w.now-w.pledging.refilledAt < host.VoteExpiry {
+	if signed.bid.pledge != nil && w.now-w.pledging.refilledAt < keptExpiry {
 		// Voters that have just started must be asked what was pledged, and take each lien to a quorum.
 		needed = 2*needed + tableWrite*time.Duration(w.linkPercent)/100
 	}
