@@ -8,7 +8,6 @@ var standbyMutants = []mutant{
 	{"a standby waits for no lost region", Progress, "admission/standby.go", " && a.config.Replicator.Silent() == 0", ""},
 	{"a bid that is underway is not launched again", Once, "replication/flights.go", "return rank.Beats(r.storedRank(key)) &&", "return false &&"},
 	{"a stored pledge is underway until its verdict", Once, "replication/flights.go", "return !r.Due(f.firstAt + parkLimit)", "return false"},
-	{"regions yield to a pledge", Once, "admission/race.go", "wait := s.patience(gap)", "wait := min(s.patience(gap), 0)"},
-	{"regions share a queue", Once, "admission/window.go", "all, counted := s.theirs()", "all, counted := time.Duration(0), time.Duration(0)"},
-	{"a queue that passes makes no bid heavy", Progress, "admission/window.go", "s.tooHeavy(f.size()) ||", "s.tooHeavy(f.size()) || f.size() > launchBytes ||"},
+	{"regions yield to a launch before its verdict", Once, "admission/scheduler.go", "m.Launched = message.Ask{Key: f.key, Rank: f.rank}", "m.Launched = message.Ask{}"},
+	{"regions share a queue", Once, "admission/window.go", "return own == 0 ||", "return own >= 0 ||"},
 }

@@ -70,9 +70,8 @@ var stories = map[string]string{
 	"a standby waits for no lost region":            "TestNobodyStandsByWhileARegionIsLost",
 	"a bid that is underway is not launched again":  "TestAnUnmarkedBidThatIsUnderwayIsNotLaunchedAgain",
 	"a stored pledge is underway until its verdict": "TestAPledgeThatIsUnderwayIsNotLaunchedAgain",
-	"regions yield to a pledge":                     "TestRegionsYieldToPledgesAsTheyDoToValidBids",
+	"regions yield to a launch before its verdict":  "TestRegionsYieldToALaunchBeforeItsVerdict",
 	"regions share a queue":                         "TestRegionsThatShareAQueueDoNotEachPaceAsIfAlone",
-	"a queue that passes makes no bid heavy":        "TestAQueueThatPassesLeavesNoBidWaitingForTheWay",
 
 	"a root is a parent of its own only on a quorum's word":     "TestALateBlocksParentIsNotSoldOnOneNodesWrongAttributes",
 	"a reply has the batches that its asker lacks":              "TestNoBidOfACrowdComesBack",

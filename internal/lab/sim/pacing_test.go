@@ -57,6 +57,17 @@ func TestRegionsYieldToPledgesAsTheyDoToValidBids(t *testing.T) {
 	})
 }
 
+func TestRegionsYieldToALaunchBeforeItsVerdict(t *testing.T) {
+	tellOfPacing(t, func(s story, key auction.Key) {
+		plain := s.topEachOther(key, 200_000, 2*ms, time.Second, s.risingValue)
+		s.runFor(2 * time.Second)
+		s.simulation, s.evenRuns = 120*ms, true
+		if simulated := s.topEachOther(key, 200_000, 2*ms, time.Second, s.risingValue); simulated > plain*5/4 {
+			s.violate(Once, "%d uploads with a simulator, and %d with none", simulated, plain)
+		}
+	})
+}
+
 func TestRegionsThatShareAQueueDoNotEachPaceAsIfAlone(t *testing.T) {
 	tellOfPacing(t, func(s story, key auction.Key) {
 		wei := 1000.0
