@@ -58,4 +58,7 @@ I expected `--tenants` to show a gain, and it does not: on one seed 221 / 371 ag
 169 / 289 and 166 / 280, against 171 / 289 and 167 / 283. Refetches halved in both. Grades already keep the machines that often stall from holding, and the last relay to serve a bid is a stalled one whatever the holders do.
 So this removes a rare delay of up to 300 ms, and does not move those p99s.
 
-A launch with no spare region still waits for a stalled holder abroad, until its neighbours have asked for the stripe and a hedge has been synced.
+**A launch with no spare region still waits for a stalled holder abroad,** until its neighbours have asked for the stripe and a hedge has been synced. With spares turned off in the story, such a bid took 370 to 480 ms, against 170 to 180 when calm
+and 220 to 230 for a stall in the entry region. Crowded networks do without spares, so that is the next thing to cure. Parity across a region's stripes, with a fifth holder, would do it for about a third more far bytes. It was not built.
+
+The variants are in [the experiment](../experiments/stalled-holders).
