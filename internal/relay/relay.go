@@ -200,9 +200,7 @@ func (r *Relay) loops() []func(context.Context) {
 		func(ctx context.Context) { r.driver.run(ctx, r.beacon.CatchUp) },
 		func(ctx context.Context) { r.beacon.Follow(ctx, r.observe) },
 		func(ctx context.Context) {
-			r.beacon.FollowPreferences(ctx, func(ctx context.Context, slot auction.Slot, root auction.Hash, wishes eth.Registration) error {
-				return r.preferences.SetWishesInTurn(ctx, r.network.SlotDuration/8, slot, root, wishes)
-			})
+			r.beacon.FollowPreferences(ctx, r.preferences.SetWishes)
 		},
 		func(ctx context.Context) { r.beacon.GuardStake(ctx, r.onChain.CheckHeldBid) },
 		func(ctx context.Context) {

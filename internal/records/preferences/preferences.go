@@ -22,7 +22,6 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/chain/eth"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/notices"
-	"github.com/tollgate-relay/tollgate/internal/core/roster"
 	"github.com/tollgate-relay/tollgate/internal/records/choice"
 	"github.com/tollgate-relay/tollgate/internal/records/replicated"
 )
@@ -30,13 +29,9 @@ import (
 // remembered is how many validators can repeat their terms without a write.
 const remembered = 1 << 18
 
-// nearSlots is how far after the slot in progress every relay helps with a choice: the slot on sale, and the next.
-const nearSlots = 2
-
 // Table is one relay's copy. It is safe for concurrent use.
 type Table struct {
 	*replicated.Table
-	self   roster.RelayID
 	now    func() auction.Slot
 	logger *slog.Logger
 	group  *replicated.Group
@@ -49,7 +44,7 @@ type Table struct {
 // Open fills in the table's name and rules. Now gives the slot in progress.
 func Open(now func() auction.Slot, config replicated.Config) (*Table, error) {
 	config.Name, config.Format, config.Key, config.Merge, config.Remember = "preferences", format, keyOf, merge, remembered
-	t := &Table{self: config.Self, now: now, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), group: cmp.Or(config.Group, new(replicated.Group)), heard: heard{byKey: map[string][]byte{}}}
+	t := &Table{now: now, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), group: cmp.Or(config.Group, new(replicated.Group)), heard: heard{byKey: map[string][]byte{}}}
 	t.stages = semaphore.NewWeighted(stagesAtOnce)
 	t.lists = lru.NewCache[listName, *eth.AddressList](recentLists)
 	config.Group, config.Load, config.Offered = t.group, t.Heed, t.Heed
@@ -66,14 +61,6 @@ func (t *Table) SetWishes(ctx context.Context, slot auction.Slot, dependentRoot 
 		return nil
 	}
 	return t.offer(ctx, wishes, slot, newEntry(nameOf(r.Validator, dependentRoot), r.FeeRecipient, r.GasLimit))
-}
-
-// SetWishesInTurn is SetWishes for what every relay hears at once. One voter stores those of a far slot, and the rest only if it has not done so in a time.
-func (t *Table) SetWishesInTurn(ctx context.Context, patience time.Duration, slot auction.Slot, dependentRoot auction.Hash, r eth.Registration) error {
-	if voters := t.Roster().AllVoters(); slot > t.now()+nearSlots && voters[slot%auction.Slot(len(voters))] != t.self && !wait.For(ctx, patience) {
-		return ctx.Err()
-	}
-	return t.SetWishes(ctx, slot, dependentRoot, r)
 }
 
 // Wishes returns a proposer's preferences on a branch, as a registration with no timestamp or signature.
@@ -115,7 +102,7 @@ func (t *Table) Run(ctx context.Context) {
 	loops.Go(func() { t.Table.Run(ctx) })
 	for range wait.Every(ctx, time.Second) {
 		now := t.now()
-		t.finish(ctx, now, now+1, now+nearSlots)
+		t.finish(ctx, now, now+1, now+2, now+3)
 	}
 }
 

@@ -166,20 +166,3 @@ func TestACapThatFailedInACutIsSettledOnceTheCutEnds(t *testing.T) {
 	n.SetDown(false, 0, 1, 2, 4)
 	requireCap(t, append(tables[5:], tables...), 60)
 }
-
-func TestOneVoterStoresFarPreferencesUnlessItHasMissedThem(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		n, tables := openAll(t)
-		inTurn := func(slot auction.Slot) int { return int(n.Roster.AllVoters()[int(slot)%len(n.Roster.AllVoters())]) }
-		hear := func(id int, slot auction.Slot) time.Duration {
-			began := time.Now()
-			require.NoError(t, tables[id].SetWishesInTurn(t.Context(), time.Minute, slot, auction.Hash{1}, first))
-			_, found := tables[id].WishesOn(slot, auction.Hash{1}, first.Validator)
-			require.True(t, found)
-			return time.Since(began)
-		}
-		require.Less(t, hear(inTurn(4), 4), time.Minute)
-		require.GreaterOrEqual(t, hear(inTurn(4), 5), time.Minute)
-		require.Less(t, hear(inTurn(4), 3), time.Minute, "a near slot's wait for nobody")
-	})
-}
