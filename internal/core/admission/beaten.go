@@ -18,7 +18,7 @@ import (
 // Its builder may still be ahead of them all, so it is not called outbid: the answer names the root on which it would be.
 //
 // The better bid may be known only to this relay, or to a few that are cut off with it, and never be sold.
-// So no bid is called beaten until receipts or voters' words show that every quorum knows the better one, or else,
+// So no bid is called beaten until voters' words show that every quorum knows the better one, or else,
 // which takes a round trip longer, until a quorum has answered a pull that left after it had come.
 
 var rootUnknown = auction.Refuse(auction.Unavailable, "a better bid has this parent hash, but this relay has yet to hear on which beacon root")
@@ -45,7 +45,7 @@ func (a *Admission) countBeaten(offer *Offer, change int) {
 
 type beaten struct {
 	Offer
-	// It is answered once the relay is fresh as of needs, or as of placed if receipts or words show the better bid.
+	// It is answered once the relay is fresh as of needs, or as of placed if words show the better bid.
 	arrived, placed, needs time.Duration
 	// read is set if its payload has shown which auction it is for.
 	read bool

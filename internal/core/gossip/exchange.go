@@ -185,15 +185,14 @@ func (g *Gossip) describeStep(step register.Step) message.Stored {
 	}
 	record := g.window.Record(step.Bid.StepID())
 	host.Assert(record != nil && record.Stored, "a register has only bids that most regions hold")
-	return message.Stored{Bid: *step.Bid, VisibleAt: step.VisibleAt, Holders: slices.Clip(record.Holders), Durable: record.Durable && g.host.Level >= level.Facts}
+	return message.Stored{Bid: *step.Bid, VisibleAt: step.VisibleAt, Holders: slices.Clip(record.Holders)}
 }
 
 // OnStored merges a step that a peer has sent.
 func (g *Gossip) OnStored(m *message.Stored) {
 	if m.Bid.IsCut() {
 		g.mergeLooseCut(m)
-	} else if _, r := g.window.Learn(&m.Bid); r != nil {
-		r.Durable = r.Durable || m.Durable
+	} else {
 		g.Merge(&m.Bid, m.VisibleAt, m.Holders)
 	}
 }

@@ -56,8 +56,6 @@ type Gossip struct {
 
 	// Visibility is gossiped like the registers, and the other parts stamp and serve by it.
 	Visibility *visibility.Table
-	// TakesStake, if set, reports whether a bid needs a second opinion.
-	TakesStake func(*auction.Bid) bool
 	freshness  *freshness.Table
 	tips       *tips.Table
 	following

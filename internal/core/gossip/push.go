@@ -15,14 +15,13 @@ func (g *Gossip) push(step register.Step) {
 		return
 	}
 	if next, found := g.voter.successor(); found {
-		g.host.Send(host.Direct(next), &message.Raised{ID: step.Bid.StepID(), Raises: step.Bid.Raises, VisibleAt: step.VisibleAt, Holders: stored.Holders, Durable: stored.Durable})
+		g.host.Send(host.Direct(next), &message.Raised{ID: step.Bid.StepID(), Raises: step.Bid.Raises, VisibleAt: step.VisibleAt, Holders: stored.Holders})
 	}
 }
 
 // OnRaised merges a step that a neighbour has named, or pulls it if this voter has not heard of its bid.
 func (g *Gossip) OnRaised(from host.Route, m *message.Raised) {
 	if r := g.window.Record(m.ID); r != nil {
-		r.Durable = r.Durable || m.Durable
 		g.Merge(r.Bid.Marked(m.Raises), m.VisibleAt, m.Holders)
 	} else {
 		g.pullMissed(from)

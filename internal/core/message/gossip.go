@@ -175,8 +175,6 @@ type Stored struct {
 	Bid       auction.Bid
 	VisibleAt time.Duration
 	Holders   []roster.RelayID
-	// Durable says that most regions hold it as a valid one.
-	Durable bool `level:"9"`
 }
 
 // Raised is a Stored for a voter that probably has the bid already.
@@ -185,7 +183,6 @@ type Raised struct {
 	ID        auction.Hash
 	VisibleAt time.Duration
 	Holders   []roster.RelayID
-	Durable   bool `level:"9"`
 }
 
 // Reorg says that the sender's beacon nodes have seen a parent leave the chain, or come back.

@@ -136,7 +136,6 @@ func New(config Config, now Time) *Node {
 	n.collateral = collateral.New(h, n.window, forCollateral{n})
 	n.handover = handover.New(h, n.recovery, n.collateral, config.Saved.Paxos)
 	n.gossip = gossip.New(h, n.window, n.clock, gossiped{n})
-	n.gossip.TakesStake = config.TakesStake
 	n.delivery = delivery.New(h, n.window, forDelivery{n})
 	n.headers = headers.New(h, n.window, n.gossip, n.foreign, n.delivery.WhyNotDeliver)
 	n.opinions = opinions.New(h, n.window, forOpinions{n}, config.TakesStake)

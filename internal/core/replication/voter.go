@@ -137,7 +137,6 @@ func (r *Replicator) mergeIfStored(f *facts) {
 	for _, receipt := range f.receipts {
 		record.AddHolders(receipt.Holders)
 	}
-	record.Durable = record.Durable || r.Roster.MostRegions(f.durable.Has)
 	id := f.bid.StepID()
 	seconded := r.isSeconded(f)
 	r.stamps.Seconded(id, seconded)

@@ -65,8 +65,6 @@ type Record struct {
 	Holders []roster.RelayID
 	// Stored is set once most regions are known to hold it.
 	Stored bool
-	// Durable is set once most regions are known to hold it as a valid one. Staged copies do not show that.
-	Durable bool
 }
 
 // AddHolders merges relays into the set of holders.

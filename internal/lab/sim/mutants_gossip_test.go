@@ -1,8 +1,6 @@
 package sim
 
 var gossipMutants = []mutant{
-	{"staged copies prove no bid outbid", Truthful, "gossip/outbid.go", ".Durable &&", ".Stored &&"},
-	{"receipts prove no bid outbid by stake", Truthful, "gossip/outbid.go", "!g.TakesStake(step.Bid)", "true"},
 	{
 		"a poll hears most voters of the region", Fresh, "freshness/freshness.go",
 		"most := len(t.roster.Voters(region))/2 + 1", "most := 1",

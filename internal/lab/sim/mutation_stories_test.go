@@ -26,8 +26,6 @@ var stories = map[string]string{
 	"a doubted builder gets every other grant":             "TestStakeThatGetsNoSecondOpinionKeepsNoBidOut/more_bids_than_there_are_grants,_with_rivals_at_its_relay",
 	"beaten stake needs its second opinion too":            "TestABeatenBlockIsNotAcknowledgedOnOneSimulatorsWord",
 	"outbid waits for a quorum to hear of the better bid":  "TestNoBidIsOutbidByOneThatOnlyACutOffRelayKnows",
-	"staged copies prove no bid outbid":                    "TestNoBidIsOutbidByOneThatOnlyACutOffRelayKnows",
-	"receipts prove no bid outbid by stake":                "TestNoBidIsOutbidByStakeThatOnlyAMinorityCanSell",
 	"a stored bid spares lower ones their runs":            "TestABidThatWaitsForItsSimulatorIsOutbidBeneathAReplaceableLeader",
 	"a failure ends a pledge of any sequence":              "TestAFailedBidIsWithdrawnWhateverSequenceItsTwinHas",
 	"a failure outlasts its builder's later bids":          "TestAFailedBidIsNotPledgedWhenItIsSentAgain",

@@ -4,31 +4,28 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 )
 
-func TestABidThatMostRegionsHoldAsValidOutbidsAtOnce(t *testing.T) {
-	t.Parallel()
-	for name, at := range map[string]func(story) *relay{
-		"a voter":    func(s story) *relay { return s.voters(euWest)[0] },
-		"a follower": func(s story) *relay { return s.follower(euWest) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			tellOfStake(t, func(s story, key auction.Key) {
-				s.simulation = 0
-				high, rival := s.newBid(key, 100, 1), s.newBid(key, 90, 2)
-				high.namesRoot, rival.namesRoot = true, true
-				s.offer(high, s.voters(usEast)[0])
-				s.runWhile(func() bool { return !s.knowing(high)(at(s)) })
-				s.offer(rival, at(s))
-				s.runFor(5 * ms)
-				require.NotNil(t, rival.refusal)
-				require.Equal(t, auction.Outbid, rival.refusal.Code)
-			})
-		})
-	}
+// Most regions hold the better bid as a valid one, but its own region's receipt never leaves.
+func TestNoBidIsOutbidByOneThatOnlyItsRegionKnowsToBeStored(t *testing.T) {
+	tellOfStake(t, func(s story, key auction.Key) {
+		entry, high, rival := s.voters(usEast)[0], s.newBid(key, 100, 1), s.newBid(key, 90, 2)
+		s.simulation, high.namesRoot, rival.namesRoot = 0, true, true
+		for _, voter := range s.voters(usEast) {
+			voter.disk.syncTime = 150 * ms
+		}
+		s.cut(in(usEast), in(euNorth, tokyo), 4*time.Second)
+		s.offer(high, entry)
+		s.runFor(70 * ms)
+		s.cut(in(usEast), in(usEast).others, 4*time.Second)
+		s.runWhile(func() bool { return !s.knowing(high)(entry) })
+		s.offer(rival, entry)
+		s.runWhile(func() bool { return rival.refusal == nil })
+		if rival.refusal.Code == auction.Outbid && !s.knowing(high)(s.voters(usWest)[0]) {
+			s.violate(Truthful, "a relay that is cut off said %v", rival.refusal)
+		}
+	})
 }
 
 // Most regions hold the better bid as a valid one, but only two know of its second opinion.
