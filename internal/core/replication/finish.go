@@ -15,11 +15,8 @@ const (
 )
 
 // finishStranded has coordinators stand in for entry relays. A bid that voters have echoed may have won a date, and no other can be served
-// for that. Its entry relay may be dead, and gives up on one that is beaten since. So it is wanted while proposers may be waiting.
+// for that. Its entry relay may be dead, and gives up on one that is beaten since. Its echoes may also have had lower bids called outbid.
 func (r *Replicator) finishStranded() {
-	if !r.node.Asked() {
-		return
-	}
 	for stranded := range r.stamps.Stranded {
 		f := r.facts[stranded.ID]
 		if f == nil || f.bid == nil || f.copy == nil || f.finishes.count == maxFinishes || !r.Due(f.finishes.dueAt) {

@@ -22,8 +22,8 @@ func TestNoBidIsOutbidByOneThatOnlyItsRegionKnowsToBeStored(t *testing.T) {
 		s.runWhile(func() bool { return !s.knowing(high)(entry) })
 		s.offer(rival, entry)
 		s.runWhile(func() bool { return rival.refusal == nil })
-		if rival.refusal.Code == auction.Outbid && !s.knowing(high)(s.voters(usWest)[0]) {
-			s.violate(Truthful, "a relay that is cut off said %v", rival.refusal)
+		if s.runFor(time.Second); rival.refusal.Code == auction.Outbid && !s.knowing(high)(s.voters(usWest)[0]) {
+			s.violate(Truthful, "a bid was outbid by one that the majority never has")
 		}
 	})
 }
