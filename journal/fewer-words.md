@@ -23,21 +23,21 @@ Counts are a voter's, from `simulate kestrel --scenario osprey --slots 2 --fast`
 
 | Change | Measure | Before | After |
 |---|---|---|---|
-| **A bid that most regions hold as valid outbids at once** | A bid's answer at p99, on real relays, ms | 335 | 203, 209 |
+| A bid that most regions hold as valid outbids at once. [Undone](bugs/outbid-by-a-stranded-bid.md) | A bid's answer at p99, on real relays, ms | 335 | 203, 209 |
 | **A timer that is just early for a beat is not set for it again** | Pushed words a second | 823 | 510 |
 | **A pull says which words it has,** and a doubt that is over is dropped | Bytes of a reply within a region | 1,120 | 767 |
 | | Of one from another region | 1,423 | 1,360 |
 | | Of a pull | 597 | 642 |
 | **A step that a pull names is merged once** | That was half of the work of answering a pull | | Not timed |
-| **One voter stores a far slot's preferences** | They were 23 of a relay's 70 calls a second | | Not counted |
+| One voter stores a far slot's preferences. [Undone](bugs/preferences-in-turn.md) | They were 23 of a relay's 70 calls a second | | Not counted |
 
-`outbid` waited for words or a round trip because staged receipts do not show who knows that a bid is valid. Other receipts do, and level 9 passes that on with each step. A bid of stake still waits, since receipts do not show who knows of its second opinion. That wait delays no grant or header: the bid has left its queue by then.
+`outbid` waits for words or a round trip, and words came only by polls for most of a slot. They are now [handed over after each echo](bugs/early-top-bids.md). The wait delays no grant or header, since the bid has left its queue by then.
 
 The simulator's clocks drift, and real timers are nearly always late. So the doubled words were probably rare on real machines.
 
 ## Together
 
-The runs alternated on a quiet 32-core machine, with seed 8231 and two slots. The builds were 2175d33c with and without these changes.
+The runs alternated on a quiet 32-core machine, with seed 8231 and two slots. The builds were 2175d33c with and without all five changes.
 
 | | Without | With |
 |---|---|---|
