@@ -11,19 +11,39 @@ A fixed gap of 15 ms gave 40 launches and the same 22, and took p99 to 991. So t
 ## The design
 
 [The manual](../docs/dev/pacing.md) has the rules. A launch costs a time, the unstored cost of all regions has a limit, and schedulers tell each other of launches at their grants.
-The gauge, the right of way, the scales and the bets on a rival are gone. What remains of the right of way is that a launch which costs more than the slack needs an empty window.
+The gauge, the right of way, the scales and the bets on a rival are gone, but the code is only 44 lines shorter. What remains of the right of way is that a launch which costs more than the slack needs an empty window.
 
 [An earlier window for the network](true-window.md) lost because every region launched as it opened. Here the best-placed region launches first, and the rest wait to hear of it.
 
 ## What it gains
 
-These are means of `simulate kestrel --slots 2` on seeds 1 to 5, as p50 / p90 / p99 in ms. The seeds were also used for tuning.
+These are means of `simulate kestrel --slots 2` for 19f9a3ea and 370ca5ce, on seeds 6 to 8, which were not used for tuning. Times are p50 / p90 / p99 in ms. All but the second row have `--fast`.
 
-| Workload | Before | After |
+| Workload | Before | After | Header's wait at p99, before and after |
+|---|---|---|---|
+| `osprey-staked` | 266 / 332 / 412, with 402 uploads and 664 MB a slot | **239 / 262 / 282**, with 276 and 529 MB | 136, 28 |
+| `osprey`, small machines | 255 / 357 / 451 | **237 / 334 / 434** | 102, 26 |
+| `osprey`, `--tenants` | 205 / 274 / 354 | 205 / 269 / 348 | 73, 76 |
+| `osprey`, `--outages` | 162 / 188 / 211 | 160 / 189 / 208 | 62, 56 |
+| `osprey-full`, 1,000 bids a second | 175 / 220 / 256 | 177 / 226 / 261 | 19, 22 |
+| Collateral, with `--simulation 90ms` | 161 / 188 / 217 | 160 / 185 / 225 | 18, 14 |
+| `osprey-strong-tokyo` | 193 / 211 / 223 | 193 / 209 / 221 | 22, 9 |
+| `osprey-jumping` | 138 / 173 / 197 | 138 / 173 / 199 | 14, 10 |
+| `mixed`, `--mbit 500`, four slots; p99 of each seed | 206, 153, 2,332 | 210, 153, 1,459 | 57, 43 |
+| `replacing-osprey`; p99 of each seed | 258, 241, 228 | 244, 249, 245 | 14, 23 |
+
+On the seeds that were used for tuning, a nearly final build took `osprey` on small machines from 295 / 488 / 629 to 262 / 431 / 542. Calm fast machines were level: 153 / 175 / 193 and 152 / 175 / 195.
+
+**On one machine of 32 cores it gains nothing.** In three alternating runs on new seeds `osprey` took 170 / 237, 161 / 196 and 162 / 211 before, at p50 / p99, and 165 / 213, 164 / 214 and 161 / 214 after. It has not been run on separate machines.
+
+These are single runs of nearly final builds on five running relays, at p50 / p99.
+
+| `overload-` | Before | After |
 |---|---|---|
-| `osprey`, small machines | 295 / 488 / 629 | 262 / 431 / 542 |
-| `osprey`, `--fast` | 153 / 175 / 193 | 152 / 175 / 195 |
-| The same, with `--tenants` | 210 / 270 / 325 | 207 / 263 / 324 |
+| `100mbit` | 783 / 1,597 | 575 / 1,050 |
+| `200mbit` | 1,644 / 2,627, and a best bid was refused | 1,895 / 2,907, with no violation |
+| `disks` | Not run | 500 / 1,054, with no violation |
+| `cores` | Not run | 315 / 1,211. 4% of headers were refused or late, which breaks P5, as [earlier builds](right-of-way.md#figures) did |
 
 ## What was tried
 
