@@ -7,6 +7,7 @@
 **Cause.** A second opinion takes no turn in a line, and one that does not come is asked of every region. So every simulator ran every such block, ahead of its own region's bids.
 
 **Fix.** A relay rations the builders whose last block it refused. They share one run at a time in the region, and the asks that are left out come again. One pass ends that.
+At first the builder that asked most took nearly every such run, and a tester (a model) saw a sound bid of a builder with one refusal take 2 s. A builder with fewer refusals than the last to have a run now goes at once.
 
 | Option | Why not |
 |---|---|
@@ -16,4 +17,4 @@
 
 **Cost.** After two refusals in a row, a builder's next sound block may be left to another region, which is about 200 ms later. Each builder still gets one free run at each holder.
 
-**Tests.** `TestBlocksThatOneSimulatorPassesFillNoOther`, and a mutant. Seeds 10000000000 to 10000000099 pass.
+**Tests.** `TestBlocksThatOneSimulatorPassesFillNoOther`, `TestOneBuildersRefusedBlocksDelayNoOthersSoundOne`, and two mutants. Seeds 10000000000 to 10000000099 pass.

@@ -116,7 +116,7 @@ type trial struct {
 // New returns a panel that knows no opinion. staked, if set, must be safe for concurrent use.
 func New(h *host.Host, w *window.Window, node Node, staked func(*auction.Bid) bool) *Panel {
 	p := &Panel{Host: h, Backing: Backing{staked: staked}, window: w, node: node, cases: map[auction.Hash]*trial{}}
-	p.ration.refused = map[auction.PublicKey]auction.Slot{}
+	p.ration.refused = map[auction.PublicKey]refusals{}
 	return p
 }
 

@@ -11,25 +11,34 @@ import (
 // A second opinion takes no turn in its simulator's line. Blocks that one lax simulator passes could so fill all the others,
 // and keep their own regions' bids out. So a builder whose last block was refused here is rationed, and what is left out is asked for again.
 
-// ration gives all such builders together one run at a time in a region.
+// ration gives all such builders together one run at a time in a region. One with fewer refusals than the last
+// to have a run does not wait, so the builder that asks most cannot keep the others from clearing their names.
 type ration struct {
-	// refused has the slot of each one's last block.
-	refused map[auction.PublicKey]auction.Slot
+	refused map[auction.PublicKey]refusals
 	// current is the run in hand, which began at since. The next may begin at opensAt.
 	current        *trial
 	since, opensAt time.Duration
+	// lastHad is how many refusals its builder had.
+	lastHad int
+}
+
+// refusals counts a builder's since its last pass. The latest was in slot.
+type refusals struct {
+	count int
+	slot  auction.Slot
 }
 
 // admit reports whether this relay's simulator may run another's block now, and if so notes that it does.
 func (p *Panel) admit(bid *auction.Bid, t *trial) bool {
 	r := &p.ration
-	if _, rationed := r.refused[bid.Rank.Builder]; !rationed {
+	had, rationed := r.refused[bid.Rank.Builder]
+	if !rationed {
 		return true
 	}
-	if p.Now < r.opensAt {
+	if p.Now < r.opensAt && had.count >= r.lastHad {
 		return false
 	}
-	r.current, r.since, r.opensAt = t, p.Now, host.Forever
+	r.current, r.since, r.opensAt, r.lastHad = t, p.Now, host.Forever, had.count
 	return true
 }
 
@@ -43,7 +52,7 @@ func (p *Panel) charge(bid *auction.Bid, t *trial, verdict Verdict) {
 	}
 	switch verdict {
 	case Failed:
-		r.refused[bid.Rank.Builder] = bid.Key.Slot
+		r.refused[bid.Rank.Builder] = refusals{r.refused[bid.Rank.Builder].count + 1, bid.Key.Slot}
 	case Passed:
 		delete(r.refused, bid.Rank.Builder)
 	case NoOpinion:
@@ -51,7 +60,7 @@ func (p *Panel) charge(bid *auction.Bid, t *trial, verdict Verdict) {
 }
 
 func (r *ration) forget(oldest auction.Slot) {
-	maps.DeleteFunc(r.refused, func(_ auction.PublicKey, slot auction.Slot) bool { return slot < oldest })
+	maps.DeleteFunc(r.refused, func(_ auction.PublicKey, had refusals) bool { return had.slot < oldest })
 	if r.current != nil && r.current.slot < oldest {
 		r.current, r.opensAt = nil, 0
 	}

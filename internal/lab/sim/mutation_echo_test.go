@@ -13,6 +13,7 @@ var echoStories = map[string]string{
 	"the entry's region echoes stake on its own opinion":  "TestNoDateWaitsForAPromptSecondOpinion",
 	"it does so only if the rest outvote it after a loss": "TestNoDateIsRefusedWhenOneOfThreeRegionsDiesBeforeItsSecondOpinion",
 	"a builder whose block was refused is rationed":       "TestBlocksThatOneSimulatorPassesFillNoOther",
+	"a builder with fewer refusals does not wait":         "TestOneBuildersRefusedBlocksDelayNoOthersSoundOne",
 	"a word waits less long for an opinion":               "TestNoDateWaitsForALateSecondOpinion",
 	"a pledge is echoed while it is stored":               "TestNoDateWaitsForAPledge",
 	"a region echoes only a pledge that it holds":         "TestNoDateIsRefusedForAPledgeThatMostRegionsWillNotHold",

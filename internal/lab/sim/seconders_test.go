@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
 // slowSeconds offers a bid of stake in us-east, and returns how many second opinions it cost. Each takes longer than the first.
@@ -54,4 +55,28 @@ func TestBlocksThatOneSimulatorPassesFillNoOther(t *testing.T) {
 	tellOn(t, sh, func(s story) {
 		s.playDissent(dissent{builders: 10, beat: 20 * ms, entry: s.follower(usEast), rivalsAt: s.follower(usWest), rivalsBeat: 90 * ms, rivalsStake: true})
 	})
+}
+
+// Both builders have had a block refused, but only one goes on sending such blocks.
+func TestOneBuildersRefusedBlocksDelayNoOthersSoundOne(t *testing.T) {
+	t.Parallel()
+	s, key := nearSimulatedSlot(t, storyShape(), func(story) {})
+	offer := func(wei uint64, builder int, foolsOnly roster.Regions) *bid {
+		b := s.newBid(key, wei, builder)
+		b.staked, b.foolsOnly = true, foolsOnly
+		s.offer(b, s.follower(usEast))
+		return b
+	}
+	lax := roster.Regions(0).With(usEast)
+	offer(100, 2, lax)
+	for turn := range 60 {
+		s.after(time.Duration(1+turn)*40*ms, func() { offer(uint64(200+turn), firstDissenter, lax) })
+	}
+	s.runFor(1200 * ms)
+	sound := offer(50, 2, 0)
+	s.runWhile(func() bool { return sound.passedBy == 0 && sound.refusal == nil })
+	if s.runFor(100 * ms); !sound.isSeconded() {
+		s.violate(BestSold, "a sound block had no second opinion 100 ms after its first")
+	}
+	s.demandNoViolation()
 }
