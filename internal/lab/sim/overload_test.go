@@ -34,13 +34,17 @@ func (s story) overload(key auction.Key, bytes int) (best *bid, slowestHeader ti
 	return best, slowestHeader
 }
 
-// calm returns the longest that any of a slot's few small bids took to be saved.
+// calm returns the longest that any of a slot's few small bids took to be saved. Voters sync a record as its auction opens, and again
+// 1.7 s before it starts. No bid meets those, since jitter alone would decide whether it shared that sync or waited for the next.
 func (s story) calm(slot auction.Slot) (slowest time.Duration) {
-	s.runUntil(s.slotStart(slot) - 2*time.Second)
+	s.runUntil(s.slotStart(slot) - 2500*ms)
 	key := s.open(slot)
+	s.runUntil(s.slotStart(slot) - 2*time.Second)
 	var bids []*bid
-	for n := range 15 {
-		s.runFor(100 * ms)
+	for n := range 16 {
+		if s.runFor(100 * ms); n == 2 {
+			continue
+		}
 		b := s.newBid(key, uint64(1+n), 1)
 		b.fill(20_000)
 		b.blobs, b.wholeBody = nil, false
