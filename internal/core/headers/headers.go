@@ -216,17 +216,22 @@ func (s *Server) announceLeader(a *window.Auction) {
 // provedUpTo returns the best bid that has won a date, from the last leader up to the one that is due. Voters may have heard of that too late to echo it yet.
 func (s *Server) provedUpTo(a *window.Auction, due, last *auction.Bid) *auction.Bid {
 	// No lower bid can be served here any more, so words that have stopped do not stop the stream.
-	if since := s.host.Now - gossip.MaxStaleness; a.Register.Outdated(last, since) || a.Lanes().Outdate(a.Key, last, since) {
+	if isOutdated(a, last, s.host.Now-gossip.MaxStaleness) {
 		return due
 	}
 	won := s.gossip.Visibility.Won(a.Key)
 	if register.Compare(won, due) >= 0 {
 		return due
 	}
-	if s.gossip.SeekEchoes(dateOf(a, due)); register.Compare(won, last) > 0 && !a.Lanes().Replaced(won, s.host.Now) {
+	// Words from before a cut may prove a bid that P2 has since ruled out.
+	if s.gossip.SeekEchoes(dateOf(a, due)); register.Compare(won, last) > 0 && !a.Lanes().Replaced(won, s.host.Now) && !isOutdated(a, won, s.host.Now) {
 		return won
 	}
 	return last
+}
+
+func isOutdated(a *window.Auction, bid *auction.Bid, at time.Duration) bool {
+	return a.Register.Outdated(bid, at) || a.Lanes().Outdate(a.Key, bid, at)
 }
 
 // dateOf returns when a leader became visible.

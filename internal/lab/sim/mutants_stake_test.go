@@ -13,6 +13,7 @@ var stakeMutants = []mutant{
 	{"it does so only if the rest outvote it after a loss", Available, "opinions/seconders.go", "< p.Roster.Majority()+2", "< 0"},
 	{"a builder whose block was refused is rationed", BestSold, "opinions/ration.go", "if !rationed {", "if !rationed || true {"},
 	{"a builder with fewer refusals does not wait", BestSold, "opinions/ration.go", "had.count >= r.lastHad", "true"},
+	{"old words show no stale top bid", Fresh, "headers/headers.go", " && !isOutdated(a, won, s.host.Now)", ""},
 	{"a word waits less long for an opinion", Available, "visibility/expected.go", "return overdue", "return lateness"},
 	{"a pledge is echoed while it is stored", Available, "visibility/wary.go", "h.Level < level.Facts ||", "true ||"},
 	{"a region echoes only a pledge that it holds", Available, "visibility/expected.go", "if e.bid.Pledged && !e.held.Has(h.Self.Region) {", "if false {"},

@@ -14,6 +14,7 @@ var echoStories = map[string]string{
 	"it does so only if the rest outvote it after a loss": "TestNoDateIsRefusedWhenOneOfThreeRegionsDiesBeforeItsSecondOpinion",
 	"a builder whose block was refused is rationed":       "TestBlocksThatOneSimulatorPassesFillNoOther",
 	"a builder with fewer refusals does not wait":         "TestOneBuildersRefusedBlocksDelayNoOthersSoundOne",
+	"old words show no stale top bid":                     "TestNoStaleTopBidIsShownAsACutHeals",
 	"a word waits less long for an opinion":               "TestNoDateWaitsForALateSecondOpinion",
 	"a pledge is echoed while it is stored":               "TestNoDateWaitsForAPledge",
 	"a region echoes only a pledge that it holds":         "TestNoDateIsRefusedForAPledgeThatMostRegionsWillNotHold",
