@@ -6,7 +6,7 @@
 
 **Cause.** Receipts of valid copies were taken as proof that every quorum knows the better bid. They show only that most regions hold it.
 
-**Fix.** That proof is gone. The story then failed by words alone, since voters echo a bid before it is stored, and its holders finished it only while proposers were asking. They now always do.
+**Fix.** That proof is gone. The story then failed by words alone, since voters echo a bid before it is stored, and its holders finished it only while proposers were asking. They now do so at other times too, once its date has lapsed. Doing it sooner failed `TestRisingBidsAreStoredThoughTheNearestRegionsDeclineThem` with one set of dice in 40: the entry relay stopped trying again, probably because it took the late receipts for a queue.
 
 **Not checked.** Before Gloas `outbid` needs no proof, by the same argument as the one that failed. A holder now finishes such a bid too, if it was echoed.
 

@@ -41,6 +41,9 @@ type speaking struct {
 	askedUntil message.Milli
 }
 
+// Asked reports whether proposers may be asking for headers.
+func (g *Gossip) Asked() bool { return g.voter != nil && g.voter.asked() }
+
 func (v *voter) asked() bool {
 	h := v.host
 	left := v.askedUntil.Time() - h.NetworkTime

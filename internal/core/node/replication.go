@@ -33,6 +33,8 @@ func (v forReplication) Outbid(request host.RequestID, bid *auction.Bid) {
 	v.n.admission.Outbid(request, bid)
 }
 
+func (v forReplication) Asked() bool { return v.n.gossip.Asked() }
+
 func (v forReplication) Spend(newBytes, copies int) bool {
 	return v.n.admission.Spend(newBytes, copies)
 }

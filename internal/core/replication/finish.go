@@ -18,6 +18,9 @@ const (
 // for that. Its entry relay may be dead, and gives up on one that is beaten since. Its echoes may also have had lower bids called outbid.
 func (r *Replicator) finishStranded() {
 	for stranded := range r.stamps.Stranded {
+		if !stranded.Lapsed && !r.node.Asked() { // no request waits, so its entry relay has the first try
+			continue
+		}
 		f := r.facts[stranded.ID]
 		if f == nil || f.bid == nil || f.copy == nil || f.finishes.count == maxFinishes || !r.Due(f.finishes.dueAt) {
 			continue

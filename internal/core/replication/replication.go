@@ -84,6 +84,8 @@ type Node interface {
 	WhyNotAcknowledge(auction.Key) *auction.Refusal
 	// Outbid answers for a bid that a stored one beats.
 	Outbid(host.RequestID, *auction.Bid)
+	// Asked reports whether proposers may be asking for headers.
+	Asked() bool
 	// Spend reports whether the window has room for so many further copies, and if so takes it. Otherwise it arranges a tick.
 	Spend(newBytes, copies int) bool
 	// Seconded reports whether a bid needs no further simulator's opinion. SeekSecond sees that it gets one, and that the voters hear.

@@ -60,6 +60,8 @@ func (*relay) ForecastSecond(*auction.Bid) (time.Duration, bool) { return 0, fal
 
 func (r *relay) Outbid(request host.RequestID, _ *auction.Bid) { r.Refuse(request, Outbid) }
 
+func (*relay) Asked() bool { return true }
+
 func (*relay) Spend(int, int) bool { return true }
 
 func (*relay) Vote(auction.Key) bool { return true }

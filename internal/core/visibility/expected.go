@@ -160,6 +160,8 @@ type Stranded struct {
 	Awaited roster.Regions
 	// Lost is set if it needs a region that has fallen silent, so that no wait would help.
 	Lost bool
+	// Lapsed is set once voters no longer echo it.
+	Lapsed bool
 }
 
 // Stranded yields them.
@@ -175,7 +177,7 @@ func (t *Table) Stranded(yield func(Stranded) bool) {
 		if t.now() > e.date.At+lateness || t.Silent().Has(entry) {
 			awaited = 0
 		}
-		if !t.makeMost(e.held|awaited) && t.words.Echoed(e.bid) && !yield(Stranded{e.bid.StepID(), e.date, awaited, lost}) {
+		if !t.makeMost(e.held|awaited) && t.words.Echoed(e.bid) && !yield(Stranded{e.bid.StepID(), e.date, awaited, lost, e.lapsed}) {
 			return
 		}
 	}
