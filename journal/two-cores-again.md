@@ -93,4 +93,21 @@ Two thirds of the shaper is the kernel's own sending and receiving on loopback. 
 
 ## The result
 
-RESULT
+The default command ran on 16 pairs of cores of a quiet 32-core AMD EPYC VM at once, with random seeds. The two builds alternated, three times each. The later one has that day's other changes too.
+
+| Build | Passed | getHeader p99, median and worst, ms | The load's worst p99 lateness, ms | A voter's CPU a slot, ms |
+|---|---|---|---|---|
+| 2175d33c | 47 of 48. The other was void | 110, 226 | 25 | 595, 583, 542 |
+| 88771354 | 48 of 48 | 84, 199 | 6 | 533, 485, 492 |
+
+So that VM seldom shows the failure. On the VM that did, 370ca5ce passed ten runs of ten, with a getHeader p99 of 34 to 56 ms. Its other cores were calmer by then, and the earlier build was not run beside it.
+In one run whose status was polled throughout, two relays showed no problem.
+
+Just before the engine's change, all of `e2e` ran on two pairs of cores, and only the test of real blocks failed. It had no settled round in time. It passed each run after that change.
+At 370ca5ce all the tests with load or blobs passed on two cores.
+
+## What is left
+
+- A burst still fills most of two cores, and a relay's CPU fell by only an eighth. A host that slows them by half would probably still break the 200 ms.
+- A settled round comes in time only if a slot's last bid is answered within about 300 ms. A short staked run on slow cores can have none, and its test then fails for want of evidence.
+- The README's whole test command was not run on two cores.
