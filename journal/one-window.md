@@ -70,7 +70,7 @@ Each row is a build along the way, so rows differ by more than the change that t
 - **That waiting for one's place would do by itself.** By arithmetic a last bid in Tokyo would wait over 200 ms for a launch that never comes. So a bid that stands, jumps or ends a stream still goes at once, and the stream of offers is still watched.
 - **That an upload may count for no more than its copies.** With an eighth of the cores the copies end during the checks, so launches seemed to cost 13 ms and flooded in.
 - **That a region's last word on its place is good enough.** When a region died, those that spoke raised their floors, and so yielded to the silent ones. `osprey` with outages took 233. A word now only breaks near ties, and it takes 211.
-- **That any late launch shows a queue.** Where two regions decline a bid, every launch needs a retry. The delay now counts for at most twice that of the quickest far region, and 50 ms.
+- **That any late launch shows a queue.** Where two regions decline a bid, every launch needs a retry. The delay now counts for at most twice that of the quickest far region, and 50 ms for a megabyte. While that allowance did not shrink with size, bids of 31 KB still cost 55 ms, and filled the window that their own retries needed.
 - **That one measure serves the gap and heaviness.** Two late small launches made a full block heavy. That goes by the least delay of 12 s, as before.
 
 ## What stands in the way

@@ -124,7 +124,7 @@ func (fs *flights) held(write message.Write, region roster.Region) (arrived bool
 			continue
 		}
 		if !f.cutOff { // only a fault makes one region far later than another
-			fs.add(fs.Now, f.shippedAt-f.launchedAt, min(fs.Now-f.shippedAt-fs.roundTrip(), 2*f.quickest+usualReceipt), f.bytes)
+			fs.add(fs.Now, f.shippedAt-f.launchedAt, min(fs.Now-f.shippedAt-fs.roundTrip(), 2*f.quickest+scaled(usualReceipt, 1e6, f.bytes)), f.bytes)
 		}
 		arrived = true
 	}

@@ -38,7 +38,7 @@ var pacingMutants = []mutant{
 	{"the least delay counts", Available, "admission/cost.go", "slices.Min(d.recent[:])", "slices.Max(d.recent[:])"},
 	{"a burst's queue makes no bid heavy", Available, "admission/cost.go", "scaled(fs.base,", "scaled(fs.timed(fs.Now),"},
 	{"hopeless launches make bids heavy at once", Available, "admission/cost.go", " || scaled(least, 1e6, bytes) > hopeless", ""},
-	{"one late region is no queue", Available, "admission/flights.go", "2*f.quickest+usualReceipt", "timedFor"},
+	{"one late region is no queue", Available, "admission/flights.go", "2*f.quickest+", "timedFor+"},
 	{"an untried size goes alone", Available, "admission/window.go", "(halves)/2, s.untried(f))", "(halves)/2, 0)"},
 	{"a third upload waits", Available, "admission/scheduler.go", "s.uploads(inFlight) < maxUploads && ", ""},
 	{"a full relay takes no more uploads", Available, "admission/flights.go", "flowing > maxUploads", "flowing < 0"},
