@@ -31,7 +31,8 @@ Counts are a voter's, from `simulate kestrel --scenario osprey --slots 2 --fast`
 | **A step that a pull names is merged once** | That was half of the work of answering a pull | | Not timed |
 | One voter stores a far slot's preferences. [Undone](bugs/preferences-in-turn.md) | They were 23 of a relay's 70 calls a second | | Not counted |
 
-`outbid` waits for words or a round trip, and words came only by polls for most of a slot. They are now [handed over after each echo](bugs/early-top-bids.md). The wait delays no grant or header, since the bid has left its queue by then.
+`outbid` waits for words or a round trip, and words came only by polls for most of a slot. They are now [handed over after each echo](bugs/early-top-bids.md), but with the shortcut undone one run's answers still took 307 ms at p99. The cause was not found. One lead is that `Heard` stops at the first waiting bid that lacks proof.
+By reading, the wait delays no grant or header, since the bid has left its queue by then.
 
 The simulator's clocks drift, and real timers are nearly always late. So the doubled words were probably rare on real machines.
 
