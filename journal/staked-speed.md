@@ -48,7 +48,7 @@ With three regions a loss would leave a tie, so it needs two regions to spare.
 | **A pledge is echoed while it is stored** | 175 / 218; 177 / 226; 178 / 221 | 9 / 25; 9 / 18; 9 / 16 |
 
 Pledges were [once echoed so](beside-the-copy.md#a-bid-that-is-echoed-and-never-stored), and that was ended for two reasons. A bare quorum may have a region that will not hold one, and starved relays [refused more](bugs/r13-tied-words.md#with-pledges-on-starved-machines).
-The entry relay is now wary of a pledge unless a region is to spare and CPU has not lately been short. At first it also needed a spare copy and no backlog. A busy network has neither, so on 40 running relays that left the header's p99 at 98 to 121, against 119 to 228. Dating pledges for when their words could come would have cost each about 60.
+The entry relay is now wary of a pledge unless every region is heard and CPU has not lately been short. At first it also needed a spare copy and no backlog. A busy network has neither, so on 40 running relays that left the header's p99 at 98 to 121, against 119 to 228. Dating pledges for when their words could come would have cost each about 60.
 
 Five modelled relays took pledges at 50 a second, half of them replaceable, and lost a region. Each cell has the refusals of about 10,000, and the wait at p90 / p99.
 
@@ -72,6 +72,19 @@ From level 9 `Date.Wary` carries the entry relay's guess on slow disks, pledges 
 So a voter still adds what has happened since the date was given. It echoes a pledge only once its own region holds it, so a pledge that wins is stored.
 That came after the tables above. It took the modelled header's p99 from 11 and 18 to 50 and 22, and bids from 219 and 216 to 228.
 In one of the three stories of slow disks, refusals fell from 16 to none. The others did not change.
+
+## On 40 running relays
+
+These are two slots each, alternated on new seeds, on 32 cores. A † marks a run that was void, or whose host starved it.
+
+| | Everywhere | Header p99 |
+|---|---|---|
+| `osprey-staked` with no spare seconder | 356 / 470; 315 / 390; 387 / 851† | 72; 54; 136† |
+| **With it** | 274 / 386; 272 / 393; 654 / 1,962† | 50; 53; refused† |
+| Collateral before | 215 / 334; 222 / 478; 283 / 822† | 127; 119; 228† |
+| With the first form of early echoes | 214 / 311; 214 / 374; 237 / 448† | 98; 108; 121† |
+
+The last form was not timed with collateral. **The staked targets of 240 / 300 are missed.** At the median a bid is valid 115 after it is offered and visible after 237, and the rest is the wait for a carrier. At p99 its grant takes 138 to 174.
 
 ## Plain bids
 

@@ -14,3 +14,8 @@
 
 About one seed with collateral in 300 failed `P4-delivered`, as 750000000000 did. That was the simulator's own fault. Its slots are as short as 1.2 s, so it puts attestations off when a lien must go to a quorum.
 It did so for 1 s after a refill, but at level 9 a lien has gone to a quorum for 6 s. It now goes by the same time. The delivery is still demanded within 1 s.
+
+## With a region down
+
+A tester (a model) then had a quarter of dated requests refused on running relays, with one region down and two that had restarted. Those two doubted the silent one, so the two that held the pledge were enough for it to win.
+The entry relay is now wary of a pledge while any region is silent. `TestNoDateIsRefusedForAPledgeWhileOneRegionIsDownAndTwoWillNotHoldIt` plays it.

@@ -16,13 +16,12 @@ import (
 // isRisky makes that guess.
 func (t *Table) isRisky(bid *auction.Bid) bool {
 	h, p := t.host, t.planned()
-	leaveSpare := func(regions roster.Regions) bool { return regions.Len() > h.Roster.Majority() }
-	// A region that refuses to hold a pledge does not echo it, which would tie a bare quorum.
-	if bid.Pledged && (h.Level < level.Facts || !leaveSpare(p.live&^t.Silent()) || h.Peers.ShortOfCPU(h.Now)) {
+	// A region that refuses to hold a pledge does not echo it, but once voters doubt a silent region, fewer echoes can win.
+	if bid.Pledged && (h.Level < level.Facts || t.Silent() != 0 || h.Peers.ShortOfCPU(h.Now)) {
 		return true
 	}
 	// After one region's loss it would need a slow disk, and be stored later than a request waits.
-	return p.slow != 0 && !leaveSpare(p.live&^p.slow)
+	return p.slow != 0 && (p.live&^p.slow).Len() <= h.Roster.Majority()
 }
 
 // DateBid dates a bid that this relay has found valid, and whose receipts from some regions should be everywhere after a wait.

@@ -78,6 +78,23 @@ func TestNoDateIsRefusedForAPledgeThatMostRegionsWillNotHold(t *testing.T) {
 	s.demandAnswers(s.raiseInUSEast(key, time.Second, new(only()), asPledge))
 }
 
+// The two that will not hold it doubt the silent region, so the other two would be enough for it to win.
+func TestNoDateIsRefusedForAPledgeWhileOneRegionIsDownAndTwoWillNotHoldIt(t *testing.T) {
+	t.Parallel()
+	s, key := nearSimulatedSlot(t, storyShape(), func(s story) {
+		lodged(s)
+		for _, region := range []roster.Region{usWest, euWest} {
+			for _, r := range s.voters(region) {
+				s.stop(r, crash, 10*ms)
+			}
+			s.runFor(700 * ms)
+		}
+		s.killAll(in(tokyo))
+	})
+	s.simulation = 600 * ms
+	s.demandAnswers(s.raiseInUSEast(key, 400*ms, new(in(tokyo)), asPledge))
+}
+
 // A large pledge's news outruns its copies, and its collateral is spent in between.
 func TestNoDateIsRefusedForAPledgeThatIsNoLongerCoveredWhenItsCopiesCome(t *testing.T) {
 	t.Parallel()

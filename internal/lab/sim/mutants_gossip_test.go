@@ -88,7 +88,7 @@ var gossipMutants = []mutant{
 	{"a voter whose news comes late leads by less", Available, "visibility/doubt.go", "-t.missedBy()", ""},
 	{"no word waits for a bid that a fault has delayed", Available, "visibility/echo.go", "case t.isDelayed(e):", "case false:"},
 	{"no copy from a silent region is awaited", Available, "visibility/expected.go", "t.Silent().Has(entry) {", "t.Silent().Has(entry) && false {"},
-	{"a pledge is echoed early only with a region to spare", Available, "visibility/wary.go", "!leaveSpare(p.live&^t.Silent())", "false"},
+	{"a pledge is echoed early only with a region to spare", Available, "visibility/wary.go", "t.Silent() != 0", "false"},
 	{"no bid is backed while slow disks leave no region to spare", Available, "visibility/wary.go", "p.slow != 0 &&", "false &&"},
 	{"the echo of a bid that is never stored falls", Available, "visibility/expected.go", "return t.now() < e.date.At+lapse", "return true"},
 	{"no top bid is shown before it wins", Agreed, "headers/headers.go", "register.Compare(won, due) >= 0", "true"},
