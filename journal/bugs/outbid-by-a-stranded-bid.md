@@ -8,6 +8,6 @@
 
 **Fix.** That proof is gone. The story then failed by words alone, since voters echo a bid before it is stored, and its holders finished it only while proposers were asking. They now do so at other times too, once its date has lapsed. Doing it sooner failed `TestRisingBidsAreStoredThoughTheNearestRegionsDeclineThem` with one set of dice in 40: the entry relay stopped trying again, probably because it took the late receipts for a queue.
 
-**Not checked.** Before Gloas `outbid` needs no proof, by the same argument as the one that failed. A holder now finishes such a bid too, if it was echoed.
+**Before Gloas** `outbid` needs no proof, by the same argument as the one that failed. A holder now finishes such a bid too, if it was echoed. The story plays that fork as well, and gave no false answer with twelve timings of the cut and the disk. A bid that was never echoed was not tried.
 
 **Test.** `TestNoBidIsOutbidByOneThatOnlyItsRegionKnowsToBeStored`, which fails if holders wait for a proposer.

@@ -98,9 +98,9 @@ type Admission struct {
 	// standbys are in order of arrival, and may have left their queues.
 	standbys []standby
 	lead     lead
-	// beaten are the offers whose refusal waits for a quorum's news, in order of the news that they need.
-	beaten   []*beaten
-	beatenOf map[accountName]int
+	// These offers' refusals wait for a quorum's news: of their roots, and then of the better bid.
+	unplaced, beaten []*beaten
+	beatenOf         map[accountName]int
 	// lastOutbid is kept so that a beaten bid allocates nothing.
 	lastOutbid   *auction.Refusal
 	lastOutbidOn auction.Hash
@@ -230,7 +230,7 @@ func (a *Admission) Waiting(key auction.Key) int {
 
 // Tasks counts the bids in hand that are in no queue.
 func (a *Admission) Tasks() int {
-	tasks := a.byRank.Len() + len(a.uploading) + len(a.beaten)
+	tasks := a.byRank.Len() + len(a.uploading) + len(a.unplaced) + len(a.beaten)
 	for _, q := range a.queues {
 		tasks -= q.waiting
 	}

@@ -45,7 +45,7 @@ func (a *Admission) countBeaten(offer *Offer, change int) {
 
 type beaten struct {
 	Offer
-	// It is answered once the relay is fresh as of needs, or as of placed if words show the better bid.
+	// The relay must be fresh as of placed, and as of needs too unless words show the better bid.
 	arrived, placed, needs time.Duration
 	// read is set if its payload has shown which auction it is for.
 	read bool
@@ -54,8 +54,10 @@ type beaten struct {
 func (a *Admission) isProved(b *beaten) bool {
 	news := a.config.Gossip
 	freshAt := news.FreshAt(b.Key.Slot)
-	return freshAt >= b.needs || freshAt >= b.placed && news.Outechoed(b.Key, b.Rank)
+	return freshAt >= b.placed && (freshAt >= b.needs || news.Outechoed(b.Key, b.Rank))
 }
+
+func (a *Admission) isUnplaced(b *beaten) bool { return a.config.Gossip.FreshAt(b.Key.Slot) < b.placed }
 
 // beatenSince returns the freshness that shows a quorum to have heard of a bid which beats an offer.
 // Before Gloas a bid is stored only once most regions hold it as valid, which shows that already.
@@ -78,10 +80,14 @@ func (a *Admission) Outbid(request host.RequestID, bid *auction.Bid) {
 	}
 }
 
-// await keeps the order, since an offer that has queued for a grant came before those at the back, and its news may come sooner.
+// await has a line for each kind of news, in the order in which that comes, so that no offer waits for what only another needs.
 func (a *Admission) await(b beaten) {
-	at := sort.Search(len(a.beaten), func(i int) bool { return a.beaten[i].needs > b.needs })
-	a.beaten = slices.Insert(a.beaten, at, &b)
+	line, due := &a.beaten, func(b *beaten) time.Duration { return b.needs }
+	if a.isUnplaced(&b) {
+		line, due = &a.unplaced, func(b *beaten) time.Duration { return b.placed }
+	}
+	at := sort.Search(len(*line), func(i int) bool { return due((*line)[i]) > due(&b) })
+	*line = slices.Insert(*line, at, &b)
 }
 
 // refuseUnread answers an offer whose payload has not been seen, unless that must wait.
@@ -92,7 +98,7 @@ func (a *Admission) refuseUnread(offer Offer, arrived time.Duration, refusal *au
 	}
 	b := beaten{Offer: offer, arrived: arrived, placed: freshness.Never, needs: a.beatenSince(&offer)}
 	if !a.isPlacedSurely(&offer) {
-		b.placed, b.needs = arrived, max(b.needs, arrived)
+		b.placed = arrived
 	}
 	switch sender, all := payers(&offer); {
 	case a.isProved(&b):
@@ -127,13 +133,21 @@ func (a *Admission) isPlacedSurely(offer *Offer) bool {
 
 // Heard screens again the beaten offers that have waited for a quorum's news, or can wait no longer.
 func (a *Admission) Heard() {
-	for len(a.beaten) > 0 {
-		b := a.beaten[0]
-		proved, over := a.isProved(b), b.Key.Slot < a.config.Window.Oldest()
-		if !proved && a.Now-a.config.Gossip.FreshAt(b.Key.Slot) <= cutOffLimit && !over {
+	a.hear(&a.unplaced, a.isUnplaced)
+	a.hear(&a.beaten, func(b *beaten) bool { return !a.isProved(b) })
+}
+
+func (a *Admission) hear(line *[]*beaten, waits func(*beaten) bool) {
+	for len(*line) > 0 {
+		b := (*line)[0]
+		hopeful := a.Now-a.config.Gossip.FreshAt(b.Key.Slot) <= cutOffLimit && b.Key.Slot >= a.config.Window.Oldest()
+		if hopeful && waits(b) {
 			return
 		}
-		switch a.beaten[0], a.beaten = nil, a.beaten[1:]; {
+		(*line)[0], *line = nil, (*line)[1:]
+		switch proved := a.isProved(b); {
+		case hopeful && !proved:
+			a.await(*b)
 		case !b.read:
 			a.screenAgain(b, proved)
 		case proved:

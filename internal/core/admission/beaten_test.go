@@ -53,6 +53,22 @@ func TestABidThatIsBeatenInTheQueueDoesNotWaitBehindLaterOnes(t *testing.T) {
 	assert.Empty(t, r.refusals[later])
 }
 
+func TestABidThatWordsProveBeatenDoesNotWaitForAnothersRoot(t *testing.T) {
+	r, best := newRelay(), &auction.Bid{Key: onSale, Rank: rank(9, 3)}
+	r.PayloadDue = func(auction.Slot) time.Duration { return time.Second }
+	r.bar, r.staleBy = best.Rank, 150*ms
+	queued := r.offer(listed(1), 5)
+	r.wait(200 * ms)
+	r.config.Window.Find(onSale).Register.Merge(register.Step{Bid: best, MergedAt: r.Now})
+	later := r.offer(listed(2), 5)
+	r.step(func() { r.Stored(best) })
+	require.Empty(t, r.refusals[queued], "nothing proves it yet")
+	r.outechoed = true
+	r.step(r.Heard)
+	assert.Equal(t, auction.NotNeeded, r.refusals[queued])
+	assert.Empty(t, r.refusals[later])
+}
+
 func TestABidMustBeBuiltOnTheRootThatItNames(t *testing.T) {
 	r, named := newRelay(), listed(1)
 	named.ParentRoot = auction.Hash{7}

@@ -31,6 +31,7 @@ func rank(wei uint64, builder byte) auction.Rank {
 
 // relay is admission with a healthy network around it. It is its own scheduler.
 type relay struct {
+	outechoed bool
 	*Admission
 	bar               auction.Rank
 	staleBy, byteTime time.Duration
@@ -171,4 +172,4 @@ func (*relay) Stalled(auction.Key) bool { return false }
 
 func (*relay) Pledge(replication.Upload, placement.Placement) {}
 
-func (*relay) Outechoed(auction.Key, auction.Rank) bool { return false }
+func (r *relay) Outechoed(auction.Key, auction.Rank) bool { return r.outechoed }

@@ -9,7 +9,7 @@ import (
 
 // Most regions hold the better bid as a valid one, but its own region's receipt never leaves.
 func TestNoBidIsOutbidByOneThatOnlyItsRegionKnowsToBeStored(t *testing.T) {
-	tellOfStake(t, func(s story, key auction.Key) {
+	script := func(s story, key auction.Key) {
 		entry, high, rival := s.voters(usEast)[0], s.newBid(key, 100, 1), s.newBid(key, 90, 2)
 		s.simulation, high.namesRoot, rival.namesRoot = 0, true, true
 		for _, voter := range s.voters(usEast) {
@@ -25,6 +25,12 @@ func TestNoBidIsOutbidByOneThatOnlyItsRegionKnowsToBeStored(t *testing.T) {
 		if s.runFor(time.Second); rival.refusal.Code == auction.Outbid && !s.knowing(high)(s.voters(usWest)[0]) {
 			s.violate(Truthful, "a bid was outbid by one that the majority never has")
 		}
+	}
+	tellOfStake(t, script)
+	tellInSlotsOf(t, 6*time.Second, func(s story) { // before Gloas
+		key := s.open(1)
+		s.runFor(settleTime)
+		script(s, key)
 	})
 }
 
