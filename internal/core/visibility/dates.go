@@ -62,10 +62,15 @@ func (t *Table) makePlan() plan {
 	}
 	for listener := range p.live.All {
 		speakers := slices.Collect(p.live.Without(listener).All)
-		slices.SortStableFunc(speakers, func(a, b roster.Region) int {
-			return cmp.Compare(remoteness[a]+h.Peers.OneWay(a, listener), remoteness[b]+h.Peers.OneWay(b, listener))
-		})
-		for _, speaker := range speakers[:h.Roster.Majority()-1] {
+		cost := func(speaker roster.Region) time.Duration {
+			return remoteness[speaker] + h.Peers.OneWay(speaker, listener)
+		}
+		slices.SortStableFunc(speakers, func(a, b roster.Region) int { return cmp.Compare(cost(a), cost(b)) })
+		for i, speaker := range speakers {
+			// Those that tie all speak. Jitter would otherwise have each voter choose differently, and anew at each plan.
+			if needed := h.Roster.Majority() - 1; i >= needed && cost(speaker)-cost(speakers[needed-1]) >= hop {
+				break
+			}
 			if farthest[speaker] = max(farthest[speaker], h.Peers.OneWay(speaker, listener)); speaker == h.Self.Region {
 				p.listeners = p.listeners.With(listener)
 			} else if listener == h.Self.Region {

@@ -77,3 +77,17 @@ func TestABidHasWonOnlyOnceAQuorumIsKnownToEchoIt(t *testing.T) {
 	assert.Same(t, bid, r.at(start+lapse-lateness-1).Won(bid.Key))
 	assert.Nil(t, r.at(start+lapse-lateness).Won(bid.Key), "their echoes may have fallen since")
 }
+
+func TestRegionsThatTieAllSpeak(t *testing.T) {
+	r := newRelayAfar(200 * time.Millisecond)
+	for _, voter := range []roster.RelayID{3, 6} {
+		for _, jitter := range []time.Duration{-time.Millisecond, time.Millisecond} {
+			state := &message.State{Asked: r.host.Stamp(), Paths: slices.Repeat([]message.Path{{RoundTrip: r.roundTrip + jitter}}, 3)}
+			state.Asked.At -= r.roundTrip + jitter
+			r.host.Peers.Heard(voter, state, r.host.Now)
+			plan := r.makePlan()
+			assert.Equal(t, 2, plan.listeners.Len())
+			assert.Equal(t, 2, plan.speakers.Len())
+		}
+	}
+}
