@@ -58,3 +58,8 @@ The busiest are the entry relays that launch most, which also hold and forward.
 With the short gap one holder was last for 82% of them. Staked bids also wait over 100 ms after their last receipt.
 
 So launches must be better chosen and cheaper, and not more frequent.
+
+## The second question for separate machines
+
+The window, and most other changes since, gained in the model and little on one machine. Do they carry over to forty machines, where `osprey` should take 250 ms at p99 and collateral 300? And what does [proving each top bid](bugs/early-top-bids.md) add there?
+The same cluster plays main alternately with v0.7.0.
