@@ -106,7 +106,7 @@ func TestOnlyAListedBuildersPayloadTravelsUnchecked(t *testing.T) {
 	n.registerAll(t)
 	parent := n.nextAuction().Final()
 	const junkBytes = 2_000_000
-	sentForJunkFrom := func(builder int, wei uint64) uint64 {
+	sentForJunkFrom := func(builder int, wei uint64) sent {
 		bid, body := n.newBid(parent, wei), n.body(parent.Attributes.Slot, 0)
 		bid.Builder = ethtest.Builder(builder)
 		n.insist(t, usEast, bidsPath, sszType, bid.Submit(body).SSZ()).require(t, http.StatusOK)
@@ -115,19 +115,24 @@ func TestOnlyAListedBuildersPayloadTravelsUnchecked(t *testing.T) {
 		bid.Value = auction.Wei(wei + 1)
 		junk := bid.Submit(body)
 		junk.Payload = bid.Sign(body.Digest()).Payload(ethtest.Body{Transactions: ethtest.Transactions(wei, junkBytes/10_000, 10_000)})
-		before := n.bulkBytes(t, usEast)
+		before := n.sentSince(t, usEast, sent{})
 		n.call(t, usEast, bidsPath, sszType, junk.SSZ()).requireRefusal(t, auction.BadPayload)
 		time.Sleep(settleTime)
-		return n.bulkBytes(t, usEast) - before
+		return n.sentSince(t, usEast, before)
 	}
-	assert.Less(t, sentForJunkFrom(9999, 100), uint64(junkBytes/20), "a stranger")
-	assert.Greater(t, sentForJunkFrom(0, 200), uint64(junkBytes/10), "a listed builder")
+	assert.Less(t, sentForJunkFrom(9999, 100).bulk, uint64(junkBytes/20), "a stranger")
+	assert.Greater(t, sentForJunkFrom(0, 200).farBulk(), uint64(junkBytes/10), "a listed builder")
 }
 
-// bulkBytes leaves out gossip, which grows with the time that a test takes.
-func (n *network) bulkBytes(t *testing.T, relay int) uint64 {
+// sent counts a relay's bytes. Bulk leaves out gossip, which grows with the time that a test takes.
+type sent struct{ bulk, crossRegion uint64 }
+
+// farBulk is the most bulk that can have left the region.
+func (s sent) farBulk() uint64 { return min(s.bulk, s.crossRegion) }
+
+func (n *network) sentSince(t *testing.T, relay int, before sent) sent {
 	t.Helper()
 	var s status.Status
 	require.NoError(t, status.Fetch(t.Context(), n.Relays()[relay].AdminURL(), "/status", &s))
-	return s.Counters["bulk_bytes_queued"]
+	return sent{s.Counters["bulk_bytes_queued"] - before.bulk, s.Counters["cross_region_bytes_sent"] - before.crossRegion}
 }

@@ -88,13 +88,13 @@ func TestBlobsSentAheadAreCopiedBeforeAnyBidAndStillChecked(t *testing.T) {
 	spoiled[len(spoiled)-1] ^= 1
 	bad.Blobs[0].Piece = payload.NewPiece(spoiled)
 
-	before := n.bulkBytes(t, usEast)
+	before := n.sentSince(t, usEast, sent{})
 	for _, blob := range slices.Concat(good.Blobs, bad.Blobs) {
 		code := make(chan builder.Code, 1)
 		require.NoError(t, client.SendBlob(slot.Number, blob.Piece, func(answer builder.Answer, _ error) { code <- answer.Code }))
 		require.Equal(t, builder.Taken, <-code)
 	}
-	for deadline := time.Now().Add(patience); n.bulkBytes(t, usEast)-before < uint64(2*len(spoiled)); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(patience); n.sentSince(t, usEast, before).farBulk() < uint64(2*len(spoiled)); time.Sleep(20 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "the blobs did not leave the region")
 	}
 

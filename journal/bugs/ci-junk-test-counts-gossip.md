@@ -7,5 +7,6 @@ In 92 runs the count was 47,000 to 122,000, and the highest came with the longes
 The code gives a stranger's bid no holders until it has passed.
 
 **Fix.** The test was wrong, since its figure grew with time. It now reads `bulk_bytes_queued`, which has no gossip in it, and allows half as much. `TestBlobsSentAheadAreCopiedBeforeAnyBidAndStillChecked` reads that too: gossip alone would have met its count in a few seconds.
+A second reader (a model) saw that bulk alone does not show that bytes left the region, so the two checks that something was sent need both counts.
 
 **Test.** With strangers' bids launched as members' are, the new test fails.
