@@ -62,3 +62,8 @@ So this removes a rare delay of up to 300 ms, and does not move those p99s.
 and 220 to 230 for a stall in the entry region. Crowded networks do without spares, so that is the next thing to cure. Parity across a region's stripes, with a fifth holder, would do it for about a third more far bytes. It was not built.
 
 The variants are in [the experiment](../experiments/stalled-holders).
+
+## What a tester found
+
+A model played seven runs with about 700 faults, two of them beside v0.7.0, and found no lost or wrong bid. It found one cost, which is open.
+The list of neighbours is renewed only at a launch, so the first bid after two or three of them pause still sends them stripes. Holders then asked for pieces 10 to 27 times a run, against 0 to 5 before, and that bid took 10 to 35 ms longer on a busy machine.
