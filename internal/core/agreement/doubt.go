@@ -95,6 +95,22 @@ func (w *Words) OrTrailing(spare Voters, moment message.Milli) Voters {
 	return spare
 }
 
+// OrLagging adds those whose words are further than a span behind a neighbour's, region by region, as far as that leaves a quorum.
+func (w *Words) OrLagging(spare Voters, by message.Milli) Voters {
+	for _, region := range w.regions {
+		foremost := message.Milli(math.MinInt32)
+		for seat, s := range w.spans {
+			if s.given && region&(1<<seat) != 0 {
+				foremost = max(foremost, s.until)
+			}
+		}
+		if more := spare | region&w.whose(func(s span) bool { return s.until < foremost-by }); !w.blocks(more) {
+			spare = more
+		}
+	}
+	return spare
+}
+
 // Spare returns the voters that have no word, and as many of some regions, in order, as leave a quorum.
 func (w *Words) Spare(regions []roster.Region) (spare Voters) {
 	if spare = w.whose(func(span) bool { return true }) ^ (1<<len(w.spans) - 1); w.blocks(spare) {

@@ -88,3 +88,15 @@ func TestAPeerIsToldOnlyTheWordsThatGoFurtherThanItsOwn(t *testing.T) {
 	assert.EqualValues(t, 0b1111, told(theirs.Spoken(1e6)), "with a clock far ahead")
 	assert.EqualValues(t, 0b1111, told(theirs.Spoken(-1e6)), "or far behind")
 }
+
+func TestAVoterLagsOnlyBehindItsOwnRegion(t *testing.T) {
+	until := func(reaches ...message.Milli) *Words {
+		w := New(rostertest.Voters(3, 3, 3))
+		for seat, reach := range reaches {
+			w = w.Say(w.roster.AllVoters()[seat], 0, reach, 0, nil, 0)
+		}
+		return w
+	}
+	assert.EqualValues(t, 0b011, until(113, 113, 145, 50, 50, 60, 200, 200, 200).OrLagging(0, 15))
+	assert.EqualValues(t, 0b011, until(113, 113, 145, 20, 20, 60, 200, 200, 200).OrLagging(0, 15), "no quorum can spare both pairs")
+}

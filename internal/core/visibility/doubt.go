@@ -111,6 +111,8 @@ func (t *Table) doubted(passing bool) agreement.Voters {
 			jitter = max(jitter, t.jitter(region))
 		}
 		spare = t.words.OrTrailing(spare, t.after(-t.host.Peers.Farthest()-2*Beat-jitter)-lateness)
+		// So is one that has missed a beat which its neighbours kept. They stop for the same bids, and their words travel together.
+		spare = t.words.OrLagging(spare, message.MilliOf(Beat+lateBeat+jitter))
 	}
 	return spare
 }
