@@ -71,5 +71,8 @@ func (r *Relay) sendPayload(e host.SendPayload) {
 	if e.Neighbours != nil {
 		r.payloads.Soon(func(c *courier.Courier) { c.SetNeighbours(e.Ref.Slot, e.Neighbours) })
 	}
+	if e.Missed != nil {
+		r.payloads.Soon(func(c *courier.Courier) { c.Missed(*e.Missed, e.Ref) })
+	}
 	r.payloads.Send(e.To, e.Ref, message.Encode(e.Message), urgencies[e.Urgency], sent)
 }

@@ -42,6 +42,8 @@ type SendPayload struct {
 	Metered *auction.Bid
 	// Neighbours, if set, may forward the stripes of this payload and of its slot's later ones.
 	Neighbours []roster.RelayID
+	// Missed, if set, is a relay that a lost one was sending this payload. It gets the new pieces again, without having to ask.
+	Missed *roster.RelayID
 	// AwaitedBy, if set, is a relay that needs it for a signed block. Leaving follows.
 	AwaitedBy *Route
 }

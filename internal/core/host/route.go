@@ -116,6 +116,13 @@ func (h *Host) SendPayload(to Route, ref auction.Ref, m message.Message, urgency
 	h.Emit(h.sending(to, ref, m, urgency))
 }
 
+// ResendPayload is SendPayload to a relay whose copy may have been lost with its sender.
+func (h *Host) ResendPayload(to Route, ref auction.Ref, m message.Message) {
+	send := h.sending(to, ref, m, Normal)
+	send.Missed = new(send.To.Head())
+	h.Emit(send)
+}
+
 // SendFetched answers a Fetch.
 func (h *Host) SendFetched(to Route, fetch *message.Fetch) {
 	reply := &message.Fetched{ReadBack: fetch.ReadBack}

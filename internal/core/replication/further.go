@@ -82,7 +82,11 @@ func (r *Replicator) copyFurther(n need) (asked placement.Placement, sent bool) 
 		if order.Holders = placement.At(coordinator); n.count%2 == 1 {
 			route = r.Detour(coordinator)
 		}
-		r.SendPayload(route, n.bid.Ref(), &order, host.Normal)
+		if n.lost && slices.Contains(n.asked, coordinator) {
+			r.ResendPayload(route, n.bid.Ref(), &order)
+		} else {
+			r.SendPayload(route, n.bid.Ref(), &order, host.Normal)
+		}
 	}
 	return asked, true
 }

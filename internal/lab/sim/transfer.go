@@ -134,6 +134,9 @@ func (p *process) sendPayload(send host.SendPayload) {
 	if send.Neighbours != nil {
 		p.carrier.SetNeighbours(send.Ref.Slot, send.Neighbours)
 	}
+	if send.Missed != nil {
+		p.carrier.Missed(*send.Missed, send.Ref)
+	}
 	p.carrier.Send(send.To, send.Ref, note, transport.Normal, func(bytes int) {
 		if send.Metered != nil {
 			p.stepAfter(0, node.Shipped{Bid: send.Metered, Bytes: bytes})

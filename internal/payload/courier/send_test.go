@@ -7,6 +7,10 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
+	"github.com/tollgate-relay/tollgate/internal/core/placement"
+	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/payload"
+	"github.com/tollgate-relay/tollgate/internal/peer/transport"
 )
 
 func TestARegionTakesTwoBlocksOfBlobsAheadAndThenATrickle(t *testing.T) {
@@ -34,4 +38,21 @@ func TestTheBlobsTakenAheadGrowWithTheChainsLimit(t *testing.T) {
 		taken, _ := c.TakeAhead(time.Second, 7, auction.Hash{i}, 1, 48)
 		assert.True(t, taken, i)
 	}
+}
+
+func TestAPeerThatMissedABidIsSentOnlyItsNewPiecesAgain(t *testing.T) {
+	c, p := New(1, deaf{}, 1<<20), numbered(4)
+	for _, received := range []payload.Payload{p[:3], p} {
+		m := manifestOf(received)
+		m.Chunk.Pieces, m.Chunk.Reaches = received, []roster.RelayID{0, 1, 2, 3}
+		c.Receive(0, 0, m)
+	}
+	ref := manifestOf(p).Chunk.Manifest.Bid.Ref()
+	sent := func(to roster.RelayID) (bytes int) {
+		c.Send(placement.At(to), ref, nil, transport.Normal, func(left int) { bytes = left })
+		return bytes
+	}
+	c.Missed(2, ref)
+	assert.Equal(t, p[3:].Size(), sent(2))
+	assert.Zero(t, sent(3))
 }

@@ -58,6 +58,8 @@ type record struct {
 	// ahead is set once this relay has agreed to send it before any bid, and counted once it has gone to holders as part of one.
 	ahead, counted bool
 	asked          *asking
+	// broughtBy is the first bid that had it, if that came from a peer.
+	broughtBy *auction.Bid
 }
 
 // asking is the latest request for a piece.
@@ -248,6 +250,9 @@ func (t *Table) add(bid *auction.Bid, pieces []*record, received bool) (newBytes
 	for _, r := range pieces {
 		if !r.counted {
 			r.counted, newBytes = received, newBytes+len(r.Data)
+			if received {
+				r.broughtBy = bid
+			}
 		}
 	}
 	if earlier, found := t.payloads[bid.Ref()]; found {
@@ -305,6 +310,15 @@ func (t *Table) Placed(slot auction.Slot, relays []roster.RelayID, names ...auct
 func (t *Table) Restarted(peer roster.RelayID) {
 	for r := range t.records.Values() {
 		r.at, r.eventuallyAt = without(r.at, peer), without(r.eventuallyAt, peer)
+	}
+}
+
+// Missed forgets that a peer was being sent the pieces that were new in a bid, as their sender has been lost.
+func (t *Table) Missed(peer roster.RelayID, ref auction.Ref) {
+	for _, r := range t.whole(ref).pieces {
+		if r.broughtBy != nil && r.broughtBy.Ref() == ref {
+			r.at = without(r.at, peer)
+		}
 	}
 }
 
