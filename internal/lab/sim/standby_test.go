@@ -72,8 +72,12 @@ func TestAStandbyIsNotSavedOnAnotherPayloadsCopies(t *testing.T) {
 }
 
 func TestAnUnmarkedBidThatIsUnderwayIsNotLaunchedAgain(t *testing.T) {
-	for _, second := range []func(story) *relay{func(s story) *relay { return s.follower(usWest) }, func(s story) *relay { return s.voters(euWest)[1] }} {
-		tellOfOneBid(t, func(s story) []*relay { return []*relay{s.follower(usEast), second(s)} }, func(s story, b *bid, entries []*relay) {
+	for _, pair := range []func(story) []*relay{
+		func(s story) []*relay { return []*relay{s.follower(usEast), s.follower(usWest)} },
+		func(s story) []*relay { return []*relay{s.follower(usEast), s.voters(euWest)[1]} },
+		func(s story) []*relay { return []*relay{s.follower(tokyo), s.voters(tokyo)[1]} }, // no region yields to itself
+	} {
+		tellOfOneBid(t, pair, func(s story, b *bid, entries []*relay) {
 			s.offer(b, entries[0])
 			s.runFor(60 * ms)
 			s.offer(b, entries[1])
