@@ -45,7 +45,10 @@ type plan struct {
 
 func (t *Table) planned() *plan {
 	if h := t.host; t.plan.live == 0 || h.Now >= t.plan.until {
-		t.plan = t.makePlan()
+		slow := t.plan.slow
+		if t.plan = t.makePlan(); t.plan.slow&^slow != 0 {
+			t.untriedUntil = h.Now + tryingDisks
+		}
 	}
 	return &t.plan
 }

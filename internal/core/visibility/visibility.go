@@ -47,6 +47,8 @@ type Table struct {
 	unreliable roster.Regions
 	plan       plan
 	misses     [roster.MaxRegions]misses
+	// untriedUntil is when the regions that stand in for a slow one will have shown whether they are slow too.
+	untriedUntil time.Duration
 
 	words *agreement.Words
 	// spoken is the first moment that this voter has not given its word on.

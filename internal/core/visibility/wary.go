@@ -13,6 +13,9 @@ import (
 // So its entry relay guesses for all, and a wary date has its bid echoed only once it is stored. A voter adds only what
 // may have happened since: a region has fallen silent, or an earlier date from the entry's has lapsed.
 
+// tryingDisks covers a copy's way to a region that has had none, a slow sync, and the news of that.
+const tryingDisks = 500 * time.Millisecond
+
 // isRisky makes that guess.
 func (t *Table) isRisky(bid *auction.Bid) bool {
 	h, p := t.host, t.planned()
@@ -21,7 +24,7 @@ func (t *Table) isRisky(bid *auction.Bid) bool {
 		return true
 	}
 	// After one region's loss it would need a slow disk, and be stored later than a request waits.
-	return p.slow != 0 && (p.live&^p.slow).Len() <= h.Roster.Majority()
+	return p.slow != 0 && ((p.live&^p.slow).Len() <= h.Roster.Majority() || h.Now < t.untriedUntil)
 }
 
 // DateBid dates a bid that this relay has found valid, and whose receipts from some regions should be everywhere after a wait.
