@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
@@ -38,14 +39,19 @@ func forgetVotes(t *testing.T, deafFor, entryAway time.Duration, saved bool) {
 		})
 		s.cut(early, late, deafFor)
 		s.runFor(150 * ms)
-		s.partition(only(entry), entryAway)
+		// Or its holders would finish the bid elsewhere, and no quorum could lack it.
+		s.storm(weather{loss: 1, kinds: append(kindsOf[*message.Copy](), kindsOf[*message.Via]()...)}, entryAway)
+		knowing := group(func(r *relay) bool { return r == entry || late(r) })
+		s.cut(only(entry), knowing.others, entryAway)
+		s.cut(knowing.others, only(entry), entryAway)
+		// The entry asks for votes about every 250 ms, so it needs the third region that long before the old ones expire.
+		s.partition(only(entry), entryAway-100*ms)
 		for _, r := range s.list(early) {
 			if r != entry {
 				s.stop(r, powerLoss, 10*ms)
 			}
 		}
 		s.runFor(entryAway - ms)
-		knowing := group(func(r *relay) bool { return r == entry || late(r) })
 		s.partition(knowing, time.Second)
 		s.runFor(time.Second - ms)
 		require.Equal(t, saved, b.acked())
