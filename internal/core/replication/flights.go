@@ -25,7 +25,7 @@ func (r *Replicator) noteInFlight(f *facts) {
 		return other == f || r.Now-other.latestAt > usualLimit || !other.bid.Rank.Beats(r.storedRank(other.bid.Key)) || other.bid.Sequence != 0 && !r.lags(other)
 	})
 	for _, other := range r.inFlight {
-		if other.entry == f.entry {
+		if other.date.Entry == f.date.Entry {
 			f.drySince = min(f.drySince, other.drySince)
 		}
 	}
@@ -37,7 +37,7 @@ func (r *Replicator) noteInFlight(f *facts) {
 
 func (r *Replicator) noteLanded(f *facts) {
 	for _, other := range r.inFlight {
-		if other.entry == f.entry {
+		if other.date.Entry == f.date.Entry {
 			other.drySince = r.Now
 		}
 	}

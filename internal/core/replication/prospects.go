@@ -39,7 +39,7 @@ func (r *Replicator) overdueBy(at time.Duration, key auction.Key, kind func(*fac
 // isFutile reports whether a bid holds no other back. It does not if it comes from another relay whose bids do
 // not land, or from a builder with an overdue one, or if it lacks a second opinion in an auction where one is overdue.
 func (r *Replicator) isFutile(f *facts) bool {
-	dry := f.entry != r.Self.ID && f.firstAt-f.drySince > overtakenLimit+r.Peers.Backlog()
+	dry := f.date.Entry != r.Self.ID && f.firstAt-f.drySince > overtakenLimit+r.Peers.Backlog()
 	unseconded := func(other *facts) bool { return other.unseconded }
 	sameBuilder := func(other *facts) bool { return other.bid.Rank.Builder == f.bid.Rank.Builder && !other.unseconded }
 	return dry || f.unseconded && r.overdueBy(r.Now, f.bid.Key, unseconded) || r.overdueBy(f.firstAt, f.bid.Key, sameBuilder)

@@ -160,6 +160,7 @@ func (r *Replicator) Tick() {
 	r.tickReplications()
 	r.tickWrites()
 	r.finishStranded()
+	r.finishLeft()
 	r.markOverdue()
 }
 

@@ -15,9 +15,9 @@ import (
 // facts is what a relay has heard of one bid, from whichever entry relays.
 type facts struct {
 	slot auction.Slot
-	// bid is nil until it is known to be valid, and entry is the first relay that said so.
+	// bid is nil until it is known to be valid, and date is from the first relay that said so.
 	bid      *auction.Bid
-	entry    roster.RelayID
+	date     message.Date
 	record   *window.Record
 	receipts register.Receipts
 	// durable are the regions that are known to hold it, by their receipts or by a vote.
@@ -63,7 +63,7 @@ func (r *Replicator) learn(bid *auction.Bid, date message.Date) (*window.Auction
 	f := r.factsOf(bid.Key.Slot, bid.StepID())
 	isNew := f.bid == nil
 	if f.bid = record.Bid; isNew {
-		f.record, f.entry, f.firstAt, f.drySince = record, date.Entry, r.Now, r.Now
+		f.record, f.date, f.firstAt, f.drySince = record, date, r.Now, r.Now
 		r.isSeconded(f)
 		r.noteProspect(f)
 	}

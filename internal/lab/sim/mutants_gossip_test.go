@@ -93,6 +93,7 @@ var gossipMutants = []mutant{
 	{"the echo of a bid that is never stored falls", Available, "visibility/expected.go", "return t.now() < e.date.At+lapse", "return true"},
 	{"no top bid is shown before it wins", Agreed, "headers/headers.go", "register.Compare(won, due) >= 0", "true"},
 	{"holders finish a bid that has been echoed", Available, "replication/replication.go", "r.finishStranded()", ""},
+	{"holders finish a bid that is left for as long as it could win", Truthful, "replication/replication.go", "r.finishLeft()", ""},
 	{
 		"proof needs a quorum's words", Agreed, "agreement/agreement.go",
 		"!w.veto(known, moment, Everyone) || ", "",

@@ -55,6 +55,7 @@ var stories = map[string]string{
 	"a pledge is echoed early only with a region to spare":          "TestABareQuorumRefusesNoDateForAPledgeThatOneRegionWillNotHold",
 	"no top bid is shown before it wins":                            "TestNoTopBidIsShownBeforeADatedRequestWouldGetIt",
 	"holders finish a bid that has been echoed":                     "TestHoldersFinishABidWhoseEntryRelayHasDied",
+	"holders finish a bid that is left for as long as it could win": "TestABidThatOutbidsIsFinishedOnceAPartitionHeals",
 	"the echo of a bid that is never stored falls":                  "TestTheEchoOfABidThatCannotBeStoredFalls",
 	"a voter that starts is silent for longer than any lead":        "TestOneWinnerWhereExchangesSayLittleOfTheTime",
 
