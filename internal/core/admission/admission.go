@@ -161,6 +161,8 @@ func (a *Admission) Receive(from host.Route, m message.Message) {
 		a.scheduler.onLull(m)
 	case *message.Launches:
 		a.scheduler.onLaunches(from.Peer, m)
+	case *message.Way:
+		a.scheduler.onLaunches(from.Peer, new(launchesOf(m)))
 	case *message.Copied:
 		a.scheduler.onCopied(from, m)
 	case *message.NoRoom:

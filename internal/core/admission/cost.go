@@ -16,6 +16,8 @@ const (
 	slowestByte = 700 * time.Nanosecond
 	// A delay has stages that overlap, and costPercent covers the slowest.
 	costPercent = 90
+	// The network's backlog counts as a delay, since a region may have launched little and heard nothing. A few starved holders can cause usualBacklog.
+	usualBacklog = 400 * time.Millisecond
 	// A burst's own queue makes no bid heavy, so that goes by the least delay of baseMemory. A hopeless one cuts that short.
 	baseMemory, hopeless = 12 * time.Second, 400 * time.Millisecond
 	// Spare copies cost too much once copies are delayed, on average, by crowdedDelay more than slowByte for each byte. They then stop for
@@ -23,14 +25,23 @@ const (
 	crowdedDelay, crowdedMemory = 25 * time.Millisecond, 15 * time.Second
 )
 
+// timings are the latest, newest first. The least counts, since a queue delays them all and a stall does not.
+type timings [3]time.Duration
+
+func (t *timings) add(timing time.Duration, afresh bool) {
+	if *t = (timings{timing, t[0], t[1]}); afresh {
+		*t = timings{timing, timing, timing}
+	}
+}
+
 // delays has the timings of a region's launches, scaled to a megabyte.
 type delays struct {
-	// The least of the recent ones counts, since a queue delays them all and a stall does not. The last was at timedAt.
-	recent  [3]time.Duration
-	timedAt time.Duration
-	// base is the least that has counted since baseAt.
+	// The last was at timedAt. Those that are carried count an upload for no more than its copies, so that no builder's own slowness makes bids heavy.
+	recent, carried timings
+	timedAt         time.Duration
+	// base is the least carried one that has counted since baseAt.
 	base, baseAt time.Duration
-	// heard is a better-placed region's, which launches more and so knows more.
+	// heard is a better-placed region's, which launches more and so knows more, unless a launch from here has just been far quicker.
 	heard, heardAt time.Duration
 	// excess is the average that crowdedDelay limits.
 	excess, crowdedUntil time.Duration
@@ -51,12 +62,12 @@ func (d *delays) add(now, upload, copies time.Duration, bytes int) {
 	if d.excess += (min(copies-usual, 3*crowdedDelay, 8*usual) - d.excess) / 16; d.excess > crowdedDelay {
 		d.crowdedUntil = now + crowdedMemory
 	}
-	timing := min(scaled(upload, bytes, 1e6), uploadHold) + scaled(max(copies, 0), bytes, 1e6)
+	upload, copies = min(scaled(upload, bytes, 1e6), uploadHold), scaled(max(copies, 0), bytes, 1e6)
 	fresh := bytes > 2*d.tried(now) || !d.known(now) // the others say little of this one
-	if d.recent, d.timedAt = [...]time.Duration{d.recent[1], d.recent[2], timing}, now; fresh {
-		d.recent = [...]time.Duration{timing, timing, timing}
-	}
-	if least := d.timed(now); fresh || least <= d.base || now > d.baseAt+baseMemory || scaled(least, 1e6, bytes) > hopeless {
+	d.recent.add(upload+copies, fresh)
+	d.carried.add(min(upload, copies)+copies, fresh)
+	d.timedAt = now
+	if least := slices.Min(d.carried[:]); fresh || least <= d.base || now > d.baseAt+baseMemory || scaled(least, 1e6, bytes) > hopeless {
 		d.base, d.baseAt = least, now
 	}
 	if 2*bytes >= d.largest || now >= d.triedAt+delayMemory {
@@ -70,8 +81,9 @@ func (d *delays) tried(now time.Duration) int {
 }
 
 // delay returns what to expect for a launch of some size.
-func (d *delays) delay(now time.Duration, bytes int) time.Duration {
-	return scaled(max(d.timed(now), d.heard*time.Duration(oneIf(now < d.heardAt+wordLife))), 1e6, bytes)
+func (fs *flights) delay(now time.Duration, bytes int) time.Duration {
+	belied := now < fs.timedAt+wordLife && fs.heard >= fs.recent[0]+farSlower+fs.Peers.Backlog()
+	return scaled(max(fs.timed(now), fs.heard*time.Duration(oneIf(now < fs.heardAt+wordLife && !belied))), 1e6, bytes)
 }
 
 func (d *delays) known(now time.Duration) bool {
@@ -90,7 +102,10 @@ func (fs *flights) onTheWire(bytes int) time.Duration {
 	return min(fs.transferTime(bytes)/2, longestFlight)
 }
 
-func (fs *flights) cost(bytes int) time.Duration { return fs.costAt(fs.delay(fs.Now, bytes), bytes) }
+func (fs *flights) cost(bytes int) time.Duration {
+	backlog := scaled(fs.Peers.Backlog()-usualBacklog, max(fs.usualBytes, unknownBytes), bytes)
+	return fs.costAt(max(fs.delay(fs.Now, bytes), backlog), bytes)
+}
 
 func (fs *flights) costAt(delay time.Duration, bytes int) time.Duration {
 	return max(min(delay*costPercent/100, time.Duration(launchBytes/2+bytes)*slowestByte, longestFlight), fs.onTheWire(bytes))

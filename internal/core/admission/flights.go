@@ -161,7 +161,8 @@ func (fs *flights) forget() {
 	fs.list = slices.DeleteFunc(fs.list, func(f *flight) bool {
 		f.cutOff = f.cutOff || cutOff
 		timing := f.shipped() && !fs.arrived(f) && fs.Now < f.shippedAt+timedFor
-		return fs.Now >= f.launchedAt+longestFlight && !timing
+		gone := fs.Now >= f.launchedAt+lostAfter && fs.Peers.Cut(f.from) && fs.Peers.Hop(f.from) == f.from // no queue explains that, however long
+		return gone || fs.Now >= f.launchedAt+longestFlight && !timing
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 )
 
@@ -33,6 +34,14 @@ func compareAsks(a, b *message.Ask) int {
 	return cmp.Or(cmp.Compare(a.Key.Slot, b.Key.Slot), oneIf(a.Urgent)-oneIf(b.Urgent), a.Rank.Compare(&b.Rank))
 }
 
+// extendRound notes that another region's urgent bid waits. Each region has one turn in a round, or the lowest of those bids would never go.
+func (s *scheduler) extendRound() {
+	if s.Now >= s.roundEnds {
+		s.served = s.unstored(s.list) > 0
+	}
+	s.roundEnds = s.Now + heavyMemory
+}
+
 // goesFirst reports whether this region gets an empty window that takes only one launch. That is the best placed of those that
 // have not heard of a better waiting bid. One that has stays out until the window fills, since the others go by that.
 func (s *scheduler) goesFirst(ask *message.Ask) bool {
@@ -41,6 +50,9 @@ func (s *scheduler) goesFirst(ask *message.Ask) bool {
 		if said.Waiting != (message.Ask{}) {
 			waiting, ahead, s.out = true, ahead || s.betterPlaced(rival), s.out || compareAsks(&said.Waiting, ask) > 0
 		}
+	}
+	if s.Level < level.Facts && s.Due(s.shutAt+2*wordLife) { // v0.7.0 never steps out, and near ties have no words to break them
+		ahead = false
 	}
 	if s.out = s.out && waiting; s.out || ahead {
 		return false

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,8 +10,10 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
+	"github.com/tollgate-relay/tollgate/internal/core/roster/rostertest"
 )
 
 // rivalScheduler is the only voter of the second region.
@@ -57,6 +60,29 @@ func TestAnEmptyWindowGoesToTheBestPlacedRegionThatHasHeardOfNoBetterBid(t *test
 	assert.Equal(t, time.Second, newRelay().despite(urgent, 9), "the auction has no floor without it")
 }
 
+func TestRegionsWithUrgentBidsTakeTheWindowInTurn(t *testing.T) {
+	r, wei := newRelay(), uint64(100)
+	goes := func(rival message.Launches) bool {
+		for from := r.Now; r.Now < from+time.Second; r.wait(ms) {
+			r.hear(rivalScheduler, &rival)
+			if r.hear(2, &message.Want{Key: onSale, Rank: rank(wei, byte(wei)), Urgent: true, Replaceable: true}); r.granted() != nil {
+				r.hear(2, &message.Sent{Key: onSale, Rank: rank(wei, byte(wei)), Done: true})
+				wei++
+				return true
+			}
+		}
+		return false
+	}
+	lower := waits(8, worsePlaced)
+	assert.True(t, goes(lower))
+	assert.True(t, goes(lower))
+	lower.Waiting.Urgent = true
+	assert.True(t, goes(lower))
+	assert.False(t, goes(lower), "or the auction would never get its floor")
+	assert.False(t, goes(message.Launches{Heavy: true, Unstored: time.Second, Floor: worsePlaced}))
+	assert.True(t, goes(lower), "the rival has had its turn")
+}
+
 func TestARegionThatHasLeftTheWindowToAnotherStaysOut(t *testing.T) {
 	r := newRelay()
 	r.despite(waits(10, worsePlaced), 9)
@@ -80,6 +106,47 @@ func TestAHeavyLaunchHasTheWindowUntilItIsStoredOrGivenUp(t *testing.T) {
 	assert.Zero(t, r.word().Unstored, "a holder has died")
 }
 
+func TestHeavyLaunchesGoOneAtATimeBesideAnOlderRelease(t *testing.T) {
+	const rival roster.RelayID = 0 // it is the better placed
+	olderRelay := func() *relay {
+		r := newRelayOf(host.New(rostertest.Voters(1, 1, 1), 1, 12*time.Second, 1, start))
+		r.Level = level.Oldest
+		return r
+	}
+	despite := func(way message.Way) time.Duration {
+		r := olderRelay()
+		for ; r.Now < start+time.Second; r.wait(ms) {
+			r.hear(rival, &way)
+			if r.want(2, 9); r.granted() != nil {
+				break
+			}
+		}
+		return r.Now - start
+	}
+	assert.Equal(t, time.Second, despite(message.Way{Heavy: true, Holds: true}))
+	assert.Equal(t, time.Second, despite(message.Way{Heavy: true, Ask: waits(10, 0).Waiting}))
+	assert.Equal(t, 2*wordLife, despite(message.Way{Heavy: true, Ask: waits(8, 0).Waiting}), "v0.7.0 goes on asking while it waits for a better bid")
+
+	r := olderRelay()
+	r.Peers.Heard(rival, &message.State{Asked: r.Stamp(), Presence: []message.Presence{{Voters: [7]message.Abilities{message.Answers}}}}, r.Now)
+	said := func() (last message.Message) {
+		for _, send := range r.sent {
+			if slices.Contains(send.To, rival) {
+				last = send.Message
+			}
+		}
+		return last
+	}
+	r.byteTime = 160
+	r.ship(1, 5, 1000)
+	assert.Nil(t, said())
+	r.ship(1, 6, largeBid)
+	assert.Equal(t, &message.Way{Holds: true, Heavy: true}, said())
+	r.wait(wantRefresh)
+	r.want(2, 9)
+	assert.Equal(t, &message.Way{Holds: true, Heavy: true, Ask: waits(9, 0).Waiting}, said())
+}
+
 func TestOneStragglerMakesNoBidHeavy(t *testing.T) {
 	r := after(unknownBytes, 0, 20*ms)
 	for wei := range uint64(4) {
@@ -91,6 +158,14 @@ func TestOneStragglerMakesNoBidHeavy(t *testing.T) {
 	r.carry(31, unknownBytes, 600*ms)
 	r.carry(32, unknownBytes, 600*ms)
 	assert.Less(t, r.scheduler.pace().Light, unknownBytes, "a queue delays every launch")
+}
+
+func TestOnlySlowCopiesMakeABidHeavy(t *testing.T) {
+	light := func(upload, copies time.Duration) int {
+		return after(unknownBytes, upload, copies).scheduler.pace().Light
+	}
+	assert.Greater(t, light(300*ms, 10*ms), largeBid, "its builder is far away")
+	assert.Less(t, light(100*ms, 100*ms), unknownBytes, "copies begin with the upload")
 }
 
 // upload has a listed builder's bid granted and uploaded in two halves, of which none may leave.

@@ -66,6 +66,7 @@ func (c contest) grants() (times []time.Duration) {
 				times = append(times, at-contestMiddle)
 			}
 			r.scheduler.list = nil
+			r.scheduler.add(r.Now, 0, usualDelay, 1_000_000) // the one before was stored as usual
 			r.hear(2, &message.Sent{Key: onSale, Rank: rank(uint64(wei), 1), Bytes: 1_000_000, Done: true})
 		}
 	}
@@ -76,7 +77,8 @@ func TestARegionYieldsToABetterPlacedOneThatKeepsUp(t *testing.T) {
 	assert.Empty(t, contest{lag: 30 * ms}.grants())
 	assert.Greater(t, len(contest{lag: 30 * ms, first: true}.grants()), 30, "or each would wait for the other")
 	assert.Greater(t, len(contest{lag: 100 * ms}.grants()), 30, "the rival's builders are weaker")
-	assert.NotEmpty(t, contest{lag: 30 * ms, slower: 120 * ms}.grants(), "the rival's machines are starved")
+	assert.Greater(t, len(contest{lag: 30 * ms, slower: 100 * ms}.grants()), 30, "the rival's machines are starved")
+	assert.Empty(t, contest{lag: 30 * ms, slower: 60 * ms}.grants(), "the region that launches for all is the busiest")
 	assert.Greater(t, len(contest{lag: 30 * ms, unproven: true}.grants()), 30, "the rival's bids are never sold")
 	assert.Empty(t, contest{lag: 30 * ms, falseClaim: true}.grants())
 	assert.NotEmpty(t, contest{lag: 30 * ms, replaceable: true}.grants(), "a higher bid does not stand in for one that may outlast it")

@@ -31,11 +31,19 @@ func (s *scheduler) onLaunches(from roster.RelayID, m *message.Launches) {
 			s.nextOrder = 0
 		}
 		s.words[rival] = word{*m, s.Now}
+		if m.Waiting.Urgent {
+			s.extendRound()
+		}
 		if s.betterPlaced(rival) && (m.Delay > s.heard || s.Now > s.heardAt+wantRefresh*3/2) {
 			s.heard, s.heardAt = m.Delay, s.Now
 		}
 		s.grant()
 	}
+}
+
+// launchesOf returns what a Way says.
+func launchesOf(way *message.Way) message.Launches {
+	return message.Launches{Waiting: way.Ask, Unstored: slack * time.Duration(oneIf(way.Holds)), Heavy: way.Heavy}
 }
 
 // rivals yields the other regions' words that still stand.
@@ -84,8 +92,12 @@ func (s *scheduler) betterPlaced(rival roster.Region) bool {
 
 // say tells the other regions' schedulers of a launch, or of a change in who may go, at once. The rest can wait.
 func (s *scheduler) say(m message.Launches) {
-	said := &s.words[s.Self.Region]
-	if s.Level < level.Facts || m.IsIdle() && said.IsIdle() {
+	said, sent := &s.words[s.Self.Region], message.Message(&m)
+	if s.Level < level.Facts {
+		way := &message.Way{Ask: m.Waiting, Holds: m.Unstored > nearlyEmpty && s.isHeavy(), Heavy: m.Heavy}
+		m, sent = launchesOf(way), way
+	}
+	if m.IsIdle() && said.IsIdle() {
 		return
 	}
 	urgent := m.Launched.Rank.Beats(&said.Launched.Rank) || m.Heavy != said.Heavy || (m.Unstored == 0) != (said.Unstored == 0) || (m.Waiting == message.Ask{}) != (said.Waiting == message.Ask{})
@@ -102,7 +114,7 @@ func (s *scheduler) say(m message.Launches) {
 			to = append(to, first[:min(len(first), 2)]...) // the second, in case its region has passed the first over
 		}
 	}
-	s.Broadcast(to, &m)
+	s.Broadcast(to, sent)
 	*said = word{m, s.Now}
 	s.WakeAt(s.Now + wantRefresh)
 }

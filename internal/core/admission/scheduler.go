@@ -56,9 +56,12 @@ type scheduler struct {
 	// further is the cost of the copies that the region has sent again.
 	further    meter
 	heavyUntil time.Duration
-	// A heavy bid has waited here since waitingSince. The region is out once it has left the empty window to a better one.
-	waitingSince time.Duration
-	out          bool
+	// A heavy bid has waited here since waitingSince, and last for room at shutAt. The region is out once it has left the empty window to a better one.
+	waitingSince, shutAt time.Duration
+	out                  bool
+	// Other regions have urgent bids that wait for the window, until roundEnds. This one is served once it has had its turn in that round.
+	roundEnds time.Duration
+	served    bool
 }
 
 func (s *scheduler) onWant(from host.Route, m *message.Want) {
@@ -145,7 +148,10 @@ func (s *scheduler) grant() {
 		}
 	}
 	if found && s.isHeavy() {
-		ask := message.Ask{Key: best.Key, Rank: best.Rank, Urgent: best.Urgent}
+		ask := message.Ask{Key: best.Key, Rank: best.Rank, Urgent: best.Urgent && (!s.served || s.Due(s.roundEnds))}
+		if !open || s.waitingSince == host.Forever {
+			s.shutAt = s.Now
+		}
 		s.waitingSince, s.out = min(s.waitingSince, s.Now), s.out && open
 		if open = open && s.goesFirst(&ask); !s.out {
 			word.Waiting = ask
@@ -160,7 +166,7 @@ func (s *scheduler) grant() {
 	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return w.Key == best.Key && w.from.Peer == best.from.Peer })
 	// Auctions are served in rotation.
 	slices.SortStableFunc(s.wants, func(a, b want) int { return oneIf(a.Key == best.Key) - oneIf(b.Key == best.Key) })
-	s.launch(best.from.Peer, best.Key, best.Rank).alone = s.isHeavy()
+	s.launch(best.from.Peer, best.Key, best.Rank).alone, s.served = s.isHeavy(), true
 	s.answer(best, message.Grant{Granted: true})
 	s.grant() // for the timer
 }

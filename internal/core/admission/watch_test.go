@@ -29,6 +29,7 @@ func watching(launches byte, late ...roster.Region) *relay {
 func TestLateReceiptsFromMostRegionsAreABacklogForEveryRegion(t *testing.T) {
 	r := watching(2, 0, 1)
 	assert.Equal(t, 1400*ms, r.Peers.Backlog())
+	assert.Greater(t, r.waitAfter(unknownBytes), 600*ms)
 	r.wait(2 * time.Second)
 	r.Peers.Woke(r.Now, r.Now)
 	assert.Zero(t, r.Peers.Backlog())

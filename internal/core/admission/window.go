@@ -14,6 +14,8 @@ import (
 // A launch has its room until it is stored, passed or given up. See journal/one-window.md.
 const (
 	slack = 150 * time.Millisecond
+	// A heavy launch may join a window that is nearlyEmpty.
+	nearlyEmpty = slack / 4
 	// A launch is given up lostAfter its bytes should have arrived, and longestFlight after they left at the latest. That leaves a waiting bid time for its turn.
 	lostAfter, longestFlight = 600 * time.Millisecond, waitLimit * 2 / 3
 )
@@ -70,7 +72,7 @@ func (s *scheduler) hasRoom(beside []*flight) bool {
 	own := s.unstored(beside)
 	all, counted := s.theirs()
 	if s.isHeavy() {
-		return own+all <= slack/4
+		return own+all <= nearlyEmpty
 	}
 	return own == 0 || own+counted+s.cost(s.usualBytes) <= s.roundTrip()+slack && len(s.stuck(beside)) == 0
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tollgate-relay/tollgate/internal/core/level"
 	"github.com/tollgate-relay/tollgate/internal/core/message"
@@ -133,10 +134,38 @@ func TestEveryRegionsLaunchesTakeRoomButWorsePlacedOnesDoNotFillTheWindow(t *tes
 func TestARegionThatLaunchesLittleGoesByABetterPlacedOnesDelay(t *testing.T) {
 	cost := func(floor time.Duration) time.Duration {
 		r := after(1_000_000, 0, 20*ms)
+		r.wait(wordLife)
 		r.hear(rivalScheduler, &message.Launches{Unstored: ms, Floor: floor, Delay: 100 * ms})
 		return r.usualCost()
 	}
 	assert.InEpsilon(t, 5*cost(worsePlaced), cost(betterPlaced), 0.01)
+}
+
+func TestARegionWhoseOwnLaunchIsPromptDoesNotGoByAnothersDelay(t *testing.T) {
+	r := after(1_000_000, 0, 20*ms)
+	usual, slow := r.usualCost(), &message.Launches{Unstored: ms, Floor: betterPlaced, Delay: 200 * ms}
+	r.hear(rivalScheduler, slow)
+	assert.Equal(t, usual, r.usualCost(), "the rival has a distant builder, or starved machines")
+	r.carry(30, 1_000_000, 300*ms)
+	r.hear(rivalScheduler, slow)
+	assert.InEpsilon(t, 10*usual, r.usualCost(), 0.01, "one late launch bears the rival out")
+}
+
+func TestALaunchOfARelayThatIsGoneIsSoonGivenUp(t *testing.T) {
+	waited := func(gone bool) time.Duration {
+		r := after(1_000_000, 0, 300*ms)
+		r.ship(1, 50, 1_000_000)
+		for range 2 {
+			if gone {
+				r.Peers.Pulled(1, true, r.Now)
+			}
+			r.wait(lostAfter / 2)
+		}
+		require.Equal(t, gone, r.Peers.Cut(1))
+		return r.untilGranted(true)
+	}
+	assert.Greater(t, waited(false), 400*ms)
+	assert.Zero(t, waited(true))
 }
 
 func TestFurtherCopiesSpendFromTheWindow(t *testing.T) {

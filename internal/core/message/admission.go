@@ -80,12 +80,12 @@ type Sent struct {
 // Starts reports whether this is the first that is said of a bid.
 func (m *Sent) Starts() bool { return m.Bytes+m.Kept == 0 && !m.Done && !m.Returned }
 
-// Way is what v0.7.0's schedulers send in place of Launches. It is ignored.
+// Way is sent in place of Launches below level 9, and tells only of heavy bids.
 type Way struct {
 	Ask Ask
 	// Holds is set while one of its region's bids has the way, and Heavy if one has lately needed it.
 	Holds, Heavy bool
-	// Light, unless zero, is how many bytes the sender has found that a bid may have without it.
+	// Light, unless zero, is how many bytes the sender has found that a bid may have without it. Only v0.7.0 uses it.
 	Light int
 }
 

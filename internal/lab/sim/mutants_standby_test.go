@@ -9,5 +9,5 @@ var standbyMutants = []mutant{
 	{"a bid that is underway is not launched again", Once, "replication/flights.go", "return rank.Beats(r.storedRank(key)) &&", "return false &&"},
 	{"a stored pledge is underway until its verdict", Once, "replication/flights.go", "return !r.Due(f.firstAt + parkLimit)", "return false"},
 	{"regions yield to a launch before its verdict", Once, "admission/scheduler.go", "m.Launched = message.Ask{Key: f.key, Rank: f.rank}", "m.Launched = message.Ask{}"},
-	{"regions share a queue", Once, "admission/window.go", "return own == 0 ||", "return own >= 0 ||"},
+	{"regions share a queue", Once, "admission/window.go", "all, counted := s.theirs()", "all, counted := time.Duration(0), time.Duration(0)"},
 }

@@ -69,15 +69,20 @@ func TestRegionsYieldToALaunchBeforeItsVerdict(t *testing.T) {
 }
 
 func TestRegionsThatShareAQueueDoNotEachPaceAsIfAlone(t *testing.T) {
-	tellOfPacing(t, func(s story, key auction.Key) {
-		wei := 1000.0
-		leaping := func() uint64 { wei *= 1.025; return uint64(wei) } // so that no region yields
-		s.syncsTake(110 * ms)
-		s.topEachOther(key, 200_000, 2*ms, time.Second, leaping)
-		if uploads := s.topEachOther(key, 200_000, 2*ms, time.Second, leaping); uploads > 25 {
-			s.violate(Once, "%d uploads joined the queue in a second", uploads)
-		}
-	})
+	for _, c := range []struct {
+		sync        time.Duration
+		bytes, most int
+	}{{60 * ms, 400_000, 34}, {110 * ms, 200_000, 25}} { // in the first, each region has room for several of its own
+		tellOfPacing(t, func(s story, key auction.Key) {
+			wei := 1000.0
+			leaping := func() uint64 { wei *= 1.025; return uint64(wei) } // so that no region yields
+			s.syncsTake(c.sync)
+			s.topEachOther(key, c.bytes, 2*ms, time.Second, leaping)
+			if uploads := s.topEachOther(key, c.bytes, 2*ms, time.Second, leaping); uploads > c.most {
+				s.violate(Once, "%d uploads joined the queue in a second", uploads)
+			}
+		})
+	}
 }
 
 func TestAQueueThatPassesLeavesNoBidWaitingForTheWay(t *testing.T) {
