@@ -60,9 +60,9 @@ The last two had stories that catch them with one set of dice in four, and a cha
 | `TestTwoBidsThatAreLoweredAsTheyAreCheckedDoNotEndEachOther` | 1 of 8 | [A bug](bugs/u60-tied-lowerings.md) | Fixed |
 | `TestSeedsWithSimulatorsThatDisagree` | 1 seed of 80 | Every region ran every block that a seconder had refused, out of turn | Fixed at a2e0f282 |
 | `TestAnAuctionThatOnlyALoneRelayHeardOpensWhenTheRestReturn` | 2 of 8 | It bid before a quorum was back, as each relay's time away is drawn | It waits for its relay to be ready |
-| `TestHealthyRegionsGoOnSelling` | 2 of 12, in two cases that leave a bare quorum | Every healthy relay refuses one date after 300 ms, as in [R13](bugs/r13-tied-words.md). The words were not read | Open |
+| `TestHealthyRegionsGoOnSelling` | 2 of 12, in two cases that leave a bare quorum | Every healthy relay refuses one date after 300 ms, as in [R13](bugs/r13-tied-words.md). The words were not read | Two causes are fixed, and [ties remain](bugs/r13-tied-words.md#what-two-stories-still-meet) |
 | `TestNoDateIsRefusedWhenARegionIsCutOffAsABidIsStored` | 1 of 4 | The same refusal, of one date in 10,000 | Open |
-| `TestThreeRegionsInAOneWayRingCarryOn` | 5 of 60 | A relay waits 160 ms for proof, and a better bid falls due meanwhile | Open |
-| `TestSeedsWithCollateral` | One seed seen | In a slot of 1.2 s, soon after a start, a lien's 200 ms to a quorum outlast the deadline for release | Open |
+| `TestThreeRegionsInAOneWayRingCarryOn` | 5 of 60 | A relay waits 160 ms for proof, and a better bid falls due meanwhile | [Fixed](bugs/tied-speakers.md) |
+| `TestSeedsWithCollateral` | One seed seen | In a slot of 1.2 s, soon after a start, a lien's 200 ms to a quorum outlast the deadline for release | [The test was wrong](bugs/lien-in-a-short-slot.md) |
 
 A sweep with a mutant also broke `right-time` once, for no reason of the mutant's. A voter had been paused while every clock was put right, and woke with the network off and its old time. That was not repeated without the mutant.

@@ -126,3 +126,11 @@ Voters still echoed each bid from its date, so requests waited 250 to 400 ms for
 
 The first change alone is within the noise. The rule that was kept also covers the bids that are on their way at the loss. It costs time if a region dies just after every disk has stalled: the wait's p90 went from 46 to 125 ms in that story.
 Most of what was left has [since been traced and mended](../headers-after-a-loss.md). Side by side, that scenario had 59 refused or late before, 6 after and none in v0.6.1. One slot of the table's last two runs went unsold, and none of the others': its proposer asked the frozen relay first, and had 152 ms left for the rest.
+
+## What two stories still meet
+
+`TestADateAllowsForItsLinksJitter` fails with 2 sets of dice in 24, and `TestNoDateIsRefusedWhenARegionIsCutOffAsABidIsStored` with 2 in 8. Each time every healthy relay refuses one or two dates of thousands.
+The words of three of those four were read. Two voters echo a bid and two do not, the lost region's word would decide, and neither low voter doubts it.
+With jitter the two high voters do doubt it. So the low ones probably had no news of the bid, and no reason to doubt sooner than a region counts as silent.
+Nothing was tried, since the first table here shows what sooner doubts cost. `TestHealthyRegionsGoOnSelling` fails with 1 set in 16, partly by such a tie.
+Two other causes of its failures are fixed: [dead voters beside a live one](dead-voters-beside-a-live-one.md), and [a further copy without its pieces](finishing-waited-for-pieces.md).
