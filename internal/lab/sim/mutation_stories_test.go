@@ -23,7 +23,7 @@ var stories = map[string]string{
 
 	"stake whose opinion is overdue holds no bid back":     "TestStakeThatGetsNoSecondOpinionKeepsNoBidOut/one_builder,_with_rivals_at_its_relay",
 	"a futile bid takes no kept place":                     "TestStakeThatGetsNoSecondOpinionKeepsNoBidOut/replaceable_bids,_with_rivals_at_its_relay",
-	"a doubted builder gets every other grant":             "TestStakeThatGetsNoSecondOpinionKeepsNoBidOut/more_bids_than_there_are_grants,_with_rivals_at_its_relay",
+	"a doubted builder gets every other grant":             "TestStakeThatGetsNoSecondOpinionLeavesRivalsTheirTurns",
 	"beaten stake needs its second opinion too":            "TestABeatenBlockIsNotAcknowledgedOnOneSimulatorsWord",
 	"outbid waits for a quorum to hear of the better bid":  "TestNoBidIsOutbidByOneThatOnlyACutOffRelayKnows",
 	"a stored bid spares lower ones their runs":            "TestABidThatWaitsForItsSimulatorIsOutbidBeneathAReplaceableLeader",

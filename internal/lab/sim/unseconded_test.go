@@ -12,10 +12,14 @@ import (
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
 
-func TestStakeThatGetsNoSecondOpinionKeepsNoBidOut(t *testing.T) {
-	t.Parallel()
+func stakeShape() shape {
 	shape := storyShape()
 	shape.slotDuration, shape.gloasFrom, shape.simulation = 6*time.Second, 1, 40*ms
+	return shape
+}
+
+func TestStakeThatGetsNoSecondOpinionKeepsNoBidOut(t *testing.T) {
+	t.Parallel()
 	for name, d := range map[string]dissent{
 		"one builder":                     {builders: 1, beat: 120 * ms},
 		"more bids than there are grants": {builders: 3, beat: 4 * ms},
@@ -29,7 +33,7 @@ func TestStakeThatGetsNoSecondOpinionKeepsNoBidOut(t *testing.T) {
 			"far away":      func(s story) *relay { return s.voters(tokyo)[0] },
 		} {
 			t.Run(name+", with rivals "+where, func(t *testing.T) {
-				tellOn(t, shape, func(s story) {
+				tellOn(t, stakeShape(), func(s story) {
 					d := d
 					d.entry, d.rivalsAt, d.rivalsBeat, d.rivalsStake = s.follower(usEast), rivalsAt(s), 90*ms, true
 					s.playDissent(d)
@@ -37,6 +41,17 @@ func TestStakeThatGetsNoSecondOpinionKeepsNoBidOut(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Slow disks leave fewer grants than there are such bids, so a rival gets one only in its turn.
+func TestStakeThatGetsNoSecondOpinionLeavesRivalsTheirTurns(t *testing.T) {
+	tellOn(t, stakeShape(), func(s story) {
+		for _, r := range s.relays {
+			r.disk.syncTime = 80 * ms
+		}
+		entry := s.follower(usEast)
+		s.playDissent(dissent{builders: 2, beat: 30 * ms, entry: entry, rivalsAt: entry, rivalsBeat: 90 * ms, rivalsStake: true})
+	})
 }
 
 func TestSeedsWithSimulatorsThatDisagree(t *testing.T) {
