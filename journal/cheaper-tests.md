@@ -32,6 +32,7 @@ The whole package then took 1,530 s at e8f3896f and 1,120 s at fde44318. **So it
 | Not kept | Why |
 |---|---|
 | Huge pages for the tests | No gain: 10.3 s and 1.3 in the kernel, against 10.5 and 0.6 |
+| All the stories under the race detector, with the three longest | They had not ended after 138 minutes of CPU, so CI still runs those three only without it |
 | A smaller heap under the race detector | One run was faster and one slower. The detector costs about eight times the plain run, nearly all in its own reads |
 | Snapshots only when read | Not built. Taking one updates freshness, so seeds would play other runs, and fewer states would be tried |
 
