@@ -16,3 +16,11 @@
 |---|---|
 | Another's delay counts for no more than this region's latest | 578 ms over seven seeds, against 500. That build also had the next row's change |
 | A leader is not waited for once it is 50 ms slower, as before the window, and not 100 | 971, 518, 572 and 482 on four seeds, against 728, 525, 572 and 422. So 100 stays |
+
+**Cost.** These are means of `simulate kestrel --slots 2`, at p50 / p99 in ms, before and after b03e9397, which has three other fixes of the window too. On small machines one seed's p99 moves by up to 230 ms either way.
+
+| Workload | `--fast`, three seeds | Small machines |
+|---|---|---|
+| `osprey` | 155 / 194, and the same | 250 / 489 and 252 / 479, on nine seeds |
+| `osprey-full` | 189 / 256 and 189 / 259 | 461 / 920 and 483 / 861, on three |
+| `osprey-staked` | 252 / 320, and the same | 333 / 511 and 335 / 538, on six |
