@@ -161,3 +161,5 @@ The store knows which slots a find has hit, so `Damaged` now says so. Damage to 
 `demandValues` was not changed, and by reading it can still ask too much. It dates a wipe when it happens, and a relay knows only that it came before its next start. If that start is after the opening, and a second disk goes before the block is signed, the runs above are again the same.
 
 Seed 250081004000, at 78d699c4, showed that. One voter of three had its disk put back two slots earlier and started 0.2 s after the opening, and a second had its own put back as the block was signed. The row had no value. The check was left as it is.
+
+Seed 750000000032, at a2e0f282, was the same. B1 had its disk put back at 1.9 s, and started at 3.9 s, after the auction had opened. C2 had its own put back as the block was signed. The row had the right likely value, and no stated one.
