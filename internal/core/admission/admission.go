@@ -58,6 +58,7 @@ type Prospects interface {
 	Futile(step auction.Hash) bool
 	Doubts(auction.Key, *auction.PublicKey) bool
 	Stalled(auction.Key) bool
+	SecondOverdue(auction.Key) bool
 }
 
 // Outbidding is an effect: a firm bid is stored, so no lower one of its auction needs any more work.

@@ -182,9 +182,9 @@ func (fs *flights) outranked(by []*flight, key auction.Key, rank *auction.Rank) 
 }
 
 // onTrial reports whether a firm bid has left whole, and may be about to pass its slow checks.
-// It has no longer for those than it could have taken over its upload.
+// It has no longer for those than it could have taken over its upload. Where simulators disagree, passing them here says little.
 func (fs *flights) onTrial(f *flight) bool {
-	return !f.uploading && !f.refused && !f.replaceable && !f.proven && fs.Now < f.overdueAt && !fs.doubts(f)
+	return !f.uploading && !f.refused && !f.replaceable && !f.proven && fs.Now < f.overdueAt && !fs.doubts(f) && !fs.prospects.SecondOverdue(f.key)
 }
 
 func (fs *flights) doubts(f *flight) bool { return fs.prospects.Doubts(f.key, &f.rank.Builder) }

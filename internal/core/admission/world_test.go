@@ -170,6 +170,8 @@ func (*relay) Futile(auction.Hash) bool { return false }
 
 func (*relay) Stalled(auction.Key) bool { return false }
 
+func (*relay) SecondOverdue(auction.Key) bool { return false }
+
 func (*relay) Pledge(replication.Upload, placement.Placement) {}
 
 func (r *relay) Outechoed(auction.Key, auction.Rank) bool { return r.outechoed }

@@ -40,9 +40,13 @@ func (r *Replicator) overdueBy(at time.Duration, key auction.Key, kind func(*fac
 // not land, or from a builder with an overdue one, or if it lacks a second opinion in an auction where one is overdue.
 func (r *Replicator) isFutile(f *facts) bool {
 	dry := f.date.Entry != r.Self.ID && f.firstAt-f.drySince > overtakenLimit+r.Peers.Backlog()
-	unseconded := func(other *facts) bool { return other.unseconded }
 	sameBuilder := func(other *facts) bool { return other.bid.Rank.Builder == f.bid.Rank.Builder && !other.unseconded }
-	return dry || f.unseconded && r.overdueBy(r.Now, f.bid.Key, unseconded) || r.overdueBy(f.firstAt, f.bid.Key, sameBuilder)
+	return dry || f.unseconded && r.SecondOverdue(f.bid.Key) || r.overdueBy(f.firstAt, f.bid.Key, sameBuilder)
+}
+
+// SecondOverdue reports whether a second opinion is overdue in an auction.
+func (r *Replicator) SecondOverdue(key auction.Key) bool {
+	return r.overdueBy(r.Now, key, func(f *facts) bool { return f.unseconded })
 }
 
 // Futile is that for the valid bid with a step ID.

@@ -1,11 +1,12 @@
 package sim
 
 var admissionMutants = []mutant{
-	{"stake whose opinion is overdue holds no bid back", BestSold, "replication/prospects.go", "f.unseconded && r.overdueBy(r.Now, f.bid.Key, unseconded)", "f.unseconded && r.overdueBy(0, f.bid.Key, unseconded)"},
+	{"stake whose opinion is overdue holds no bid back", BestSold, "replication/prospects.go", "f.unseconded && r.SecondOverdue(f.bid.Key) || ", ""},
 	{"a futile bid takes no kept place", BestSold, "lanes/standing.go", " && (futile == nil || !futile(f.step))", ""},
 	{"a doubted builder gets every other grant", BestSold, "replication/prospects.go", "return len(all) > 0 &&", "return len(all) < 0 &&"},
 	{"beaten stake needs its second opinion too", Seconded, "replication/entry.go", " && !x.facts.unseconded", ""},
 	{"outbid waits for a quorum to hear of the better bid", Truthful, "admission/beaten.go", "step.MergedAt + gossip.LongestHold", "min(step.MergedAt+gossip.LongestHold, freshness.Never)"},
+	{"no verdict is awaited where simulators disagree", BestSold, "admission/flights.go", " && !fs.prospects.SecondOverdue(f.key)", ""},
 	{"a holder marks a stored bid by itself", Kept, "replication/replication.go", "r.markOverdue()", ""},
 	{"a stored bid spares lower ones their runs", Truthful, "admission/admission.go", "a.Emit(Outbidding{bid})", ""},
 	{"a block that hangs gives up its place at the simulator", Fair, "turns/next.go", "e.Stage == Running && !e.hung", "e.Stage == Running"},

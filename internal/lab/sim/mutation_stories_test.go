@@ -24,6 +24,7 @@ var stories = map[string]string{
 	"stake whose opinion is overdue holds no bid back":     "TestStakeThatGetsNoSecondOpinionKeepsNoBidOut/one_builder,_with_rivals_at_its_relay",
 	"a futile bid takes no kept place":                     "TestStakeThatGetsNoSecondOpinionKeepsNoBidOut/replaceable_bids,_with_rivals_at_its_relay",
 	"a doubted builder gets every other grant":             "TestStakeThatGetsNoSecondOpinionLeavesRivalsTheirTurns",
+	"no verdict is awaited where simulators disagree":      "TestFallingStakeOfManyBuildersThatGetsNoSecondOpinionKeepsNoBidOut",
 	"beaten stake needs its second opinion too":            "TestABeatenBlockIsNotAcknowledgedOnOneSimulatorsWord",
 	"outbid waits for a quorum to hear of the better bid":  "TestNoBidIsOutbidByOneThatOnlyACutOffRelayKnows",
 	"a stored bid spares lower ones their runs":            "TestABidThatWaitsForItsSimulatorIsOutbidBeneathAReplaceableLeader",

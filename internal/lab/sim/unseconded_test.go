@@ -121,3 +121,14 @@ func TestABidThatWaitsForItsSimulatorIsOutbidBeneathAReplaceableLeader(t *testin
 		}
 	})
 }
+
+// They come faster than one block can be simulated, and no builder is in doubt until it has had a grant.
+func TestFallingStakeOfManyBuildersThatGetsNoSecondOpinionKeepsNoBidOut(t *testing.T) {
+	shape := storyShape()
+	shape.slotDuration, shape.gloasFrom, shape.simulation = 6*time.Second, 1, 100*ms
+	tellOn(t, shape, func(s story) {
+		entry := s.follower(usEast)
+		s.evenRuns = true
+		s.playDissent(dissent{builders: 1000, beat: 60 * ms, descending: true, entry: entry, rivalsAt: entry, rivalsBeat: 500 * ms, rivalsStake: true})
+	})
+}
