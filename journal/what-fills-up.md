@@ -63,3 +63,5 @@ So launches must be better chosen and cheaper, and not more frequent.
 
 The window, and most other changes since, gained in the model and little on one machine. Do they carry over to forty machines, where `osprey` should take 250 ms at p99 and collateral 300? And what does [proving each top bid](bugs/early-top-bids.md) add there?
 The same cluster plays main alternately with v0.7.0.
+
+**The first series asked the wrong thing.** Its rosters had been written by v0.7.0, so main (5b547794) played two slots of three at level 8, while the level rose. The window then spans no regions, and no bid is pledged. So it is played again, with each build's own rosters.
