@@ -1,6 +1,6 @@
 # Many builders' unsellable stake can swamp their own region's simulator (open, with no test)
 
-**Found by** seeds 10000007007 and 10000007011 at 0f914e76, under `best-sold`. The second also fails at 2175d33c.
+**Found by** seeds 10000007007 and 10000007011 at 0f914e76, under `best-sold`. The second also fails at 2175d33c. Seeds 10000009033 and 10000009043, at d0c2a32e, have the same load and symptoms.
 
 **How it showed.** Forty listed builders raised stake that only their own region's simulator passed, 50 times a second. Sound bids at the same relay were staged at once, but one took 1.9 s to be found valid, and another got "the block simulator is busy". Proposers were served a sound bid that was over 2 s old. No answer was wrong.
 
