@@ -5,6 +5,7 @@ import (
 
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/host"
+	"github.com/tollgate-relay/tollgate/internal/core/level"
 )
 
 // No payload leaves once attestations are due, and drawn slots are shortened while links are not. So a
@@ -13,8 +14,13 @@ import (
 // claimSlack covers a claim's syncs and jitter.
 const claimSlack = 20 * ms
 
-// keptExpiry is for how long after a refill a lien goes to a quorum.
-const keptExpiry = host.KeptVoteLifetime + host.KeptVoteLifetime/20
+// lienExpiry returns for how long after a refill a slot's liens go to a quorum.
+func (w *world) lienExpiry(slot auction.Slot) time.Duration {
+	if w.rosterOf(slot).Level < level.Facts {
+		return host.VoteExpiry
+	}
+	return host.KeptVoteLifetime + host.KeptVoteLifetime/20
+}
 
 // leaveTimeToClaim comes before a block is sent to a relay. In Gloas a block that misses the deadline goes on its votes.
 func (w *world) leaveTimeToClaim(signed *block, to *relay) {
@@ -22,7 +28,7 @@ func (w *world) leaveTimeToClaim(signed *block, to *relay) {
 		return
 	}
 	needed := w.longestRoundTrip(only(to))
-	if signed.bid.pledge != nil && w.now-w.pledging.refilledAt < keptExpiry {
+	if signed.bid.pledge != nil && w.now-w.pledging.refilledAt < w.lienExpiry(signed.Slot) {
 		// Voters that have just started must be asked what was pledged, and take each lien to a quorum.
 		needed = 2*needed + tableWrite*time.Duration(w.linkPercent)/100
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"runtime"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tollgate-relay/tollgate/internal/base/knownbug"
 	"github.com/tollgate-relay/tollgate/internal/core/auction"
 	"github.com/tollgate-relay/tollgate/internal/core/roster"
 )
@@ -51,6 +53,21 @@ func TestStakeThatGetsNoSecondOpinionLeavesRivalsTheirTurns(t *testing.T) {
 		}
 		entry := s.follower(usEast)
 		s.playDissent(dissent{builders: 2, beat: 30 * ms, entry: entry, rivalsAt: entry, rivalsBeat: 90 * ms, rivalsStake: true})
+	})
+}
+
+func TestManyBuildersUnsellableStakeLeavesRoomAtItsOwnSimulator(t *testing.T) {
+	shape := stakeShape()
+	shape.simulation = 100 * ms
+	tellOn(t, shape, func(s story) {
+		entry := s.follower(usEast)
+		s.playDissent(dissent{builders: 40, beat: 20 * ms, descending: true, replaces: true, entry: entry, rivalsAt: entry, rivalsBeat: 90 * ms, rivalsStake: true})
+		var breach error
+		for _, v := range s.violations {
+			require.Equal(t, BestSold, v.Property)
+			breach = errors.New(v.Detail)
+		}
+		knownbug.Expect(t, "Y20", breach)
 	})
 }
 
