@@ -19,4 +19,4 @@ eb72a14f and 692af140 then alternated with `osprey` and `kestrel`. The cores wai
 `osprey` gave 264, 277 and 291 ms against 308, 294 and 270, and `kestrel` 213, 213 and 208 against 379, 194 and 206. `osprey` shows no cost, and `kestrel` about 10 ms at p99. `replacing` was not timed again.
 
 edb15539 was timed on an unevenly busy host. `osprey` gave 357, 300 and 321 against 419, 262 and 265, and `kestrel` 246, 242 and 243 against 343, 238 and 217.
-That cost did not recur at d67245c5, whose figures are in the [manual](../docs/performance.md#v070). Its cores waited 1 to 6 s in each batch, but 16 s in eb72a14f's first, which gave the 332.
+That cost did not recur at d67245c5, whose figures went into [v0.7.0's manual](earlier-figures.md#v070-on-one-machine). Its cores waited 1 to 6 s in each batch, but 16 s in eb72a14f's first, which gave the 332.

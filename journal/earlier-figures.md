@@ -209,3 +209,60 @@ These ran on the same kind of machine, each beside a run of the same seed withou
 | [A refill](age.md) among five voters | 10 | 6, **26**, 7 |
 
 In those runs a lowered bid was gone everywhere in 255 and 258 ms at p99 (target 320).
+
+# v0.7.0, on one machine
+
+[Later runs](figures-after-the-window.md) replaced these. Times are in ms, and misses are in bold.
+
+All 40 relays and the load share one 32-core AMD EPYC VM. The build is c0213ff8. Each workload ran for two slots on each of three new seeds, alternately with v0.6.1, whose figures are in brackets.
+
+    experiments/workloads/run.sh BINARY 2 'SCENARIO --set traffic.probes.read_back=100'
+
+A † marks a run whose cores waited over 20 s in all for their host. A ‡ marks a void run, in which the load itself fell behind. The [journal](where-the-time-goes.md#the-final-figures-on-one-machine) has every run and its flags.
+
+| Workload | Target | Bid to everywhere, p99 | p50 | getHeader in the burst, p99 (target 25) |
+|---|---|---|---|---|
+| `osprey` | 200; p50 150 | **271, 203, 215** (320, 254, 259) | **161 to 182** (186 to 215) | **63**, 18, 23 (111, 82, 85) |
+| `osprey-far-twins` | 220 | **232, 224, 237** (287, 275, 279) | 171 to 178 (198 to 205) | 22, 25, 25 (78, 102, 92) |
+| `osprey-pool` | 175 | **233, 190, 184** (259, 230, 240) | 149 to 157 (187 to 191) | 19, 18, 17 (98, 95, 92) |
+| `osprey-outages`: a region is killed, and then one is frozen | 240 | **566†, 273, 271** (342, 301, 315) | 169 to 211 (200 to 216) | **180, 55, 70** (192, 142, 144) |
+| `kestrel` | 170 | **200**, 170, **173** (254, 203, 200) | 137 to 141 (163 to 172) | 22, 19, 19 (92, 88, 95) |
+| `mixed`, at 500 Mbit/s | 220 | **233†, 668†, 280** (260†, 531†, 236†) | 131 to 166 (144 to 176) | 24, 17, 22 (103, 82, 88) |
+| `osprey-jumping` | v0.6.1's | **605†, 414†, 265†** (336†, 291†, 250†) | 149 to 175 (169 to 177) | **207, 152, 38** (109, 108, 82) |
+| `osprey-full`, at 1,000 bids a second | 260 | **593, 460, 366** (336, 322, 343) | 195 to 205 (218 to 228) | **190, 127, 51** (83, 103, 86) |
+| `osprey` with a simulator of 90 ms | 45 over `osprey` | **550‡, 334, 343** (338, 307, 302†) | 259 to 272 (227 to 238) | **222, 31, 26** (100, 99, 95) |
+| That, with collateral | 10 over `osprey` | **650‡, 419, 550‡** (335, 296, 347†) | 219 to 240 (208 to 220) | **196, 127, 160** (105, 100, 100) |
+
+None of these runs broke a promise, and every slot sold.
+
+**Three workloads are slower than in v0.6.1 at p99, on every seed and even on a calm host.**
+
+- Bids on collateral take 1.4 to 1.9 times as long.
+- `osprey-full` takes 1.1 to 1.8 times as long, though its median is better.
+- With a simulator and no collateral, bids take 1.1 to 1.6 times as long, and about 35 ms longer at the median.
+
+**On busy hosts, others are slower at p99 too:** `osprey-jumping` on all three seeds, `mixed` on two, and `osprey-outages` in its one starved run. The first two were not run on a calm host. The journal says [what stops each target](where-the-time-goes.md#what-stops-each-target).
+
+| Other figures, for `osprey` unless named | Target | Measured | v0.6.1 |
+|---|---|---|---|
+| A voter's CPU a slot | 1.4 s | **2.3 to 2.5** | 2.8 to 3.2 |
+| MB between regions a slot | 300 | **621 to 622** | 562 to 623 |
+| The same in `osprey-pool` | 150 | **443 to 465** | 436 to 468 |
+| Peak memory, MB | 512 | 405 to 442 | 423 to 435 |
+| Headers refused, also in `osprey-outages` | | 0 | 0 |
+
+`kestrel` was also alternated with b7f3b4f, the [first build](baseline.md) that ran it, on a busier host. Its p99 was **228†, 209 and 171**, against 2,537†, 264† and 286. That build's first run broke promises.
+
+## Measured on earlier builds
+
+These were not repeated at c0213ff8, and pacing has changed since. The method is the same, and the [journal](where-the-time-goes.md#the-figures-of-record-on-one-machine) has the runs.
+
+| Workload | Build | Target | Bid to everywhere, p99 | p50 | getHeader in the burst, p99 (target 25) |
+|---|---|---|---|---|---|
+| `osprey-strong-tokyo` | 2b5217b5 | v0.6.1's | 234, 230 (325, 305) | 199, 198 (211, 212) | 14, 14 (86, 90) |
+| `replacing-osprey` | 2b5217b5 | v0.6.1's | 338, 310 (467†, 414) | 219, 200 (264, 214) | **74, 27** (106, 112) |
+
+In `replacing-osprey` a lowered bid was gone everywhere in **302 and 261** ms at p99 (target 200), against v0.6.1's 302† and 291.
+With `--no-load`, the middle relay took **0.51 s** of CPU in 12 s (target 0.25), against 0.64 and 0.65.
+
+`osprey-full-pool`, `private-blobs` and a refill were last timed for [v0.6.0](earlier-figures.md#v060-on-one-machine).

@@ -268,7 +268,7 @@ The load falls behind too, which suggests that the whole machine stalls. The cau
 
 ## The final figures on one machine
 
-These are all the runs behind [the manual's table](../docs/performance.md#v070). c0213ff8 ran alternately with v0.6.1, which went first, on fresh 32-core VMs with no warm-up. The flags and v0.6.1's lab patch are those of the last section. No run is left out.
+These are all the runs behind [v0.7.0's table](earlier-figures.md#v070-on-one-machine). c0213ff8 ran alternately with v0.6.1, which went first, on fresh 32-core VMs with no warm-up. The flags and v0.6.1's lab patch are those of the last section. No run is left out.
 
 In a pair, the older build is second. "Waited" is the time for which the VM's cores waited for their host. A star marks one that covers two workloads in a row.
 
