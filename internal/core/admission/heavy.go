@@ -57,6 +57,9 @@ func (s *scheduler) goesFirst(ask *message.Ask) bool {
 	if s.out = s.out && waiting; s.out || ahead {
 		return false
 	}
+	if s.Level < level.Facts && !s.Due(s.shutAt+s.Peers.Reach(s.Now)*21/10) { // v0.7.0 asks only once nobody holds the way
+		return false
+	}
 	for rival := range s.Peers.Live(s.Now).All {
 		if s.betterPlaced(rival) && !s.Due(s.waitingSince+s.Peers.RoundTrip(rival)+wantSpacing) { // it may yet go without having heard
 			return false

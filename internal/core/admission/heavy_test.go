@@ -147,6 +147,25 @@ func TestHeavyLaunchesGoOneAtATimeBesideAnOlderRelease(t *testing.T) {
 	assert.Equal(t, &message.Way{Holds: true, Heavy: true, Ask: waits(9, 0).Waiting}, said())
 }
 
+func TestAnOlderReleaseHasTimeToAskBetweenHeavyLaunches(t *testing.T) {
+	r := after(largeBid, 0, 600*ms)
+	r.Level = level.Oldest
+	r.ship(1, 50, largeBid)
+	for range 50 {
+		r.want(2, 99)
+		r.wait(10 * ms)
+	}
+	require.Nil(t, r.granted())
+	asked := r.Stamp()
+	r.wait(80 * ms)
+	r.Peers.Heard(rivalScheduler, &message.State{Asked: asked, Presence: slices.Repeat([]message.Presence{{Voters: [7]message.Abilities{message.Answers}}}, 3)}, r.Now)
+	r.want(2, 99)
+	r.receipt(50, 0)
+	r.receipt(50, 1)
+	require.Positive(t, r.Peers.Reach(r.Now))
+	assert.Greater(t, r.untilGranted(true), 2*r.Peers.Reach(r.Now), "v0.7.0 does not ask while another region holds the way")
+}
+
 func TestOneStragglerMakesNoBidHeavy(t *testing.T) {
 	r := after(unknownBytes, 0, 20*ms)
 	for wei := range uint64(4) {

@@ -58,7 +58,7 @@ type scheduler struct {
 	heavyUntil time.Duration
 	// A heavy bid has waited here since waitingSince, and last for room at shutAt. The region is out once it has left the empty window to a better one.
 	waitingSince, shutAt time.Duration
-	out                  bool
+	out, shut            bool
 	// Other regions have urgent bids that wait for the window, until roundEnds. This one is served once it has had its turn in that round.
 	roundEnds time.Duration
 	served    bool
@@ -149,9 +149,10 @@ func (s *scheduler) grant() {
 	}
 	if found && s.isHeavy() {
 		ask := message.Ask{Key: best.Key, Rank: best.Rank, Urgent: best.Urgent && (!s.served || s.Due(s.roundEnds))}
-		if !open || s.waitingSince == host.Forever {
+		if !open || s.shut || s.waitingSince == host.Forever {
 			s.shutAt = s.Now
 		}
+		s.shut = !open
 		s.waitingSince, s.out = min(s.waitingSince, s.Now), s.out && open
 		if open = open && s.goesFirst(&ask); !s.out {
 			word.Waiting = ask
