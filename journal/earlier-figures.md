@@ -266,3 +266,22 @@ In `replacing-osprey` a lowered bid was gone everywhere in **302 and 261** ms at
 With `--no-load`, the middle relay took **0.51 s** of CPU in 12 s (target 0.25), against 0.64 and 0.65.
 
 `osprey-full-pool`, `private-blobs` and a refill were last timed for [v0.6.0](earlier-figures.md#v060-on-one-machine).
+
+## v0.7.0, on separate machines
+
+Each run is three slots of `osprey` at c0213ff8, set up with [`tollgate layout`](../docs/dev/devnet.md#on-several-machines) and alternated with v0.6.1. Each voter has a VM of 2 cores, with 1,500-byte packets through a tunnel, and 15 larger VMs play the load.
+The hosts were shared and their processors differ. The 55 VMs were the least starved of 90, chosen before any run.
+
+| 40 relays | Target | v0.7.0 | v0.6.1 |
+|---|---|---|---|
+| Bid to everywhere, p99 | 265 | **386, 503, 425** | 334, 720, 1,093 |
+| The same, p50 | 180 | **222, 234, 232** | 224, 227, 254 |
+| getHeader in the burst, p99 | 50 | 38, **150, 195** | 107, 108, 215 |
+| Headers refused, of 1,323 | | 0, 0, 0 | 0, 3, 8 |
+| A voter's CPU a slot | 2.0 s | **2.7 to 2.9** | 3.0 to 3.3 |
+| The slowest signed block is published | 150 | **190 to 205** | 184 to 227 |
+| CPU that other tenants took from a tenth of the machines | | 10, 26, 21% | 10, 28, 35% |
+
+**On separate machines a bid is not clearly faster than in v0.6.1.** The medians are alike, and in the calmest pair v0.6.1 had the better p99. No run broke a promise.
+
+Nor did a run of eight slots with real partitions, power losses and a destroyed machine, in which every slot sold. The [journal](last-machines.md) has that run, and where the time goes.
